@@ -1,9 +1,12 @@
-// Package admission is admission control as a gateway sees it. The scheduler works out how much more
-// work the cluster could finish in time, and each gateway spends its share of that headroom without
-// asking again. Work is counted in seconds of the whole cluster's time.
+// Package admission is admission control as a gateway sees it. docs/design/admission.md has the design.
 //
-// It promises that the gateways together admit no more than the room that was granted, give or take one request
-// each, and that as the headroom runs out it goes to the tenants who hold least work. It does no
+// Suppose that one tenant sends three times what the provers can do. If the gateways accepted all of that, every tenant's requests
+// would soon miss the deadline. If a gateway asked the scheduler about each request, every call would pay a round trip, and
+// none could be accepted during an election. So the scheduler works out how much more work the cluster could finish in time,
+// and each gateway spends its share of that headroom without asking again. Work is counted in seconds of the whole cluster's time.
+//
+// The package promises that the gateways together admit no more than the room that was granted, give or take one request
+// each, and that the last of the headroom goes to the tenants who hold least work. The package does no
 // I/O, reads no clock, and of the project imports only service.
 package admission
 
@@ -23,9 +26,9 @@ const (
 	Lifetime = 15 * time.Second
 	// overdue is the age at which a grant should have been renewed.
 	overdue = time.Second
-	// lag is slack on the time by which a grant says that the scheduler has heard of a request.
+	// A permit counts against a new grant unless its requests were recorded at least lag before what the scheduler has heard.
 	lag = 250 * time.Millisecond
-	// A tenant is a giant beside those that hold so many times less.
+	// A tenant is a giant if it holds over giant times the mean tenant's work.
 	giant = 10
 )
 
@@ -33,33 +36,34 @@ const (
 type Grant struct {
 	// Gateways is how many share the headroom.
 	Gateways int
-	// Terms is by service.QueueOf. All versions draw on the same cluster, so a request for any of
-	// them shrinks the headroom of all.
+	// Terms has each version's terms, under the key that service.QueueOf gives. All versions draw on the same cluster, so a
+	// request for any version shrinks every version's headroom.
 	Terms map[[32]byte]Terms
 	// Held is the work of each tenant's open requests.
 	Held map[string]float64
 	// Overflowing are the tenants that hold more than their share of the live work.
 	Overflowing map[string]bool
-	// OverflowingIn has, for each light version, the tenants that do so by that version's work alone.
+	// OverflowingIn has, for each light version, the tenants that hold more than their share in that version's work alone.
 	OverflowingIn map[[32]byte]map[string]bool
 	// InLineWait is the longest wait that a live request may ask for, and count as in line.
 	InLineWait time.Duration
-	// Behind is the age of what the scheduler has heard from the stores. It may know of no request that is younger.
+	// Behind is the age of what the scheduler has heard from the stores. The grant may leave out any younger request.
 	Behind time.Duration
 	// Expires is the served time at which a request that is accepted now is to fail.
 	Expires time.Duration
 }
 
-// Terms are those on which requests for one version are admitted. The zero value admits none.
+// Terms say how many requests for one version may be admitted. The zero value admits none.
 type Terms struct {
-	// Price is the work of one request, and Opening what the first adds by starting a batch.
+	// Price is the work of one request, and Opening is the fixed cost that a request adds if it starts a batch.
 	Price, Opening float64
-	// Live requests pass the work that is due later, unless their tenant is overflowing. Those and standard ones join the end of the line.
+	// Live is the room for live requests, which go before all work that is due later. Overflow is the room for the live requests
+	// of an overflowing tenant, and Standard for standard work. Both of these kinds wait behind the whole backlog.
 	Live, Overflow, Standard Room
 	// Light is the work of lone live requests that may come, and leave the version light.
 	// InLine is the part of that work which in-line requests may have, however full the other rooms are.
 	Light, InLine float64
-	// TooSlow says that even the version's quickest batch would miss the deadline. It only explains refusals.
+	// TooSlow says that even the version's quickest batch would miss the deadline. TooSlow only explains a refusal.
 	TooSlow bool
 }
 
@@ -70,15 +74,17 @@ type Room struct {
 	Headroom float64
 	// Reserve is the last part of Headroom, which is kept for the lighter tenants.
 	Reserve float64
-	// Extra is more headroom, for a tenant as far as it is not to blame for any overload.
+	// Extra is room beyond Headroom that would keep the deadline, but is the slack for a lost zone. A tenant may use
+	// a part of Extra, according to how little blame the tenant has for an overload.
 	Extra float64
 }
 
 // A Verdict is the scheduler's answer to a job that asks to be admitted.
 type Verdict struct {
 	Admitted bool
-	Expires  time.Duration // as in a Grant
-	Busy     service.Busy
+	// Expires is the served time at which the job's lines are to fail.
+	Expires time.Duration
+	Busy    service.Busy
 }
 
 // A Controller holds a gateway's share of the latest grant. Its zero value is empty,
@@ -87,29 +93,31 @@ type Controller struct {
 	mu    sync.Mutex
 	grant Grant
 	asked time.Time
-	// The most that any tenant holds, and the mean of those that hold any.
+	// heaviest is the most work that any tenant holds, and mean is the average over the tenants that hold any.
 	heaviest, mean float64
 	demand         demand
 
-	// permits are those that the grant may not take account of. The rest are their totals.
+	// permits are the permits that the scheduler may not have heard of when it made the grant.
 	permits []*Permit
-	spent   float64
-	// spentLight is the part of spent that was admitted as light.
-	spentLight float64
-	spentBy    map[string]float64
-	opened     map[[32]byte]bool
+	// spent is the work of those permits, and spentLight is the part that was admitted as light.
+	spent, spentLight float64
+	// spentBy is each tenant's part of spent.
+	spentBy map[string]float64
+	// opened has the versions whose Opening is counted in spent.
+	opened map[[32]byte]bool
 }
 
 // A Permit allows some requests to be accepted. Call Settle once it is known what became of them.
 type Permit struct {
-	// Expires is the grant's, as if all the time since the scheduler last heard the stores had been served. So it is never early.
+	// Expires is the served time at which the requests are to fail. It assumes that all the time since the scheduler last heard
+	// the stores has been served, so no request fails early.
 	Expires time.Duration
 
 	controller *Controller
 	tenant     string
 	model      [32]byte
 	count      int
-	// work is the requests', as if every gateway had admitted as many like them.
+	// work is the requests' work times the number of gateways, since every gateway may be admitting as much.
 	work    float64
 	settled time.Time
 	void    bool
@@ -152,14 +160,13 @@ func (c *Controller) count(p *Permit) {
 
 func (c *Controller) held(tenant string) float64 { return c.grant.Held[tenant] + c.spentBy[tenant] }
 
-// weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. One half is proportional to what the
-// tenant holds, which evens out the heavy tenants. The other half is a smooth step: without it, one
-// giant tenant would make all the others weigh nearly the same.
+// weight is the fraction of the reserve that a tenant must leave to others: 0 for a tenant that holds nothing, and 1 for the
+// heaviest tenant. Half of the weight is proportional to what the tenant holds, which evens out the heavy tenants. The other
+// half is a smooth step. Without the step, one giant tenant would make all other tenants weigh nearly the same.
 //
-// The step is at the mean, which by Little's law is what a tenant holds if it uses an equal share. One that uses
-// half of that may come near the mean when its requests bunch up, so beside a giant, which holds over ten times the
-// mean, the step moves up to twice the mean. It can't always be there: many heavy tenants would then fill the reserve,
-// which is also slack for the deadline.
+// The step is at the mean holding, which by Little's law is what a tenant holds if it uses an equal share. A tenant that uses
+// half of a share may come near the mean when its requests bunch up, so beside a giant the step moves up to twice the mean.
+// The step can't always be that high: many heavy tenants would then fill the reserve, which is also slack for the deadline.
 func (c *Controller) weight(held float64) float64 {
 	if held <= 0 {
 		return 0
@@ -179,8 +186,8 @@ func (c *Controller) Covers(arrived time.Time, model [32]byte) bool {
 	return ok && (c.asked.After(arrived) || terms.Price > 0 && arrived.Sub(c.asked) < Lifetime)
 }
 
-// Excuse counts a job among what is asked of this gateway, and returns its Excused, for the scheduler that is to admit it.
-// A job can't be sent in parts, so that goes by what was asked before it.
+// Excuse counts a job in its tenant's demand, and returns the value for the job's Excused field, which the scheduler needs to
+// admit the job. A job can't be sent in parts, so the tenant's blame goes by what the tenant asked for before the job.
 func (c *Controller) Excuse(job service.Ask) float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -195,9 +202,9 @@ func (c *Controller) Excuse(job service.Ask) float64 {
 
 // Admit returns a permit, or else nil and how long the tenant should wait.
 //
-// A tenant must leave a fraction of the reserve untouched, according to what it
-// holds: all of it if it is the heaviest, none if it holds nothing. So a lone
-// tenant may fill the cluster, those who ask for too much level out, and the rest
+// A tenant must leave a fraction of the reserve untouched, according to the work that it
+// holds: the heaviest tenant leaves the whole reserve, and a tenant with no work leaves none. So a lone
+// tenant may fill the cluster, tenants that ask for too much level out, and the other tenants
 // are not refused. This is the dynamic threshold of Choudhury and Hahne's
 // shared-memory switches (1998).
 func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Busy) {
@@ -210,7 +217,8 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	price, room := terms.Price*float64(c.grant.Gateways), terms.Standard
 	loneLive, lightWork := ask.Class == service.Live && ask.Job == "", c.spentLight+price*float64(ask.Count)
 	light := loneLive && lightWork <= terms.Light
-	inLine := loneLive && lightWork <= terms.InLine && ask.Within > 0 && ask.Within <= c.grant.InLineWait
+	dueInLine := ask.Within > 0 && ask.Within <= c.grant.InLineWait
+	inLine := loneLive && dueInLine && lightWork <= terms.InLine
 	overflowing := c.grant.Overflowing
 	if light {
 		overflowing = c.grant.OverflowingIn[ask.Queue()]
@@ -229,7 +237,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	} else {
 		room.Headroom += room.Extra * (1 - blame)
 	}
-	// A version's own room allows for its opening already. Counting that again would keep out the rest of its batch.
+	// A version's own room allows for its opening already. Counting the opening again would keep out the rest of the batch.
 	opened := 0.0
 	if c.opened[ask.Queue()] {
 		opened = terms.Opening
@@ -242,8 +250,8 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 			held += work
 		}
 		free := room.Headroom + opened - c.spent - work
-		// During an election the reserve is all the headroom that is to come.
-		if age < overdue {
+		// During an election no new grant comes, so any tenant may use the reserve.
+		if isFresh := age < overdue; isFresh {
 			free -= room.Reserve * c.weight(held) * blame
 		}
 		return free

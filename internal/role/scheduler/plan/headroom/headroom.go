@@ -1,7 +1,11 @@
-// Package headroom works out how much more work may be admitted, and at what price.
+// Package headroom works out how much more work may be admitted, and at what price. docs/design/admission.md has the design.
 //
-// It promises that what it grants should be done within the deadline, by the forecasts as of the last tick, and fits in
-// the bound on open requests' bytes. It may import batcher, demand, catalog and the packages below those.
+// Suppose that the provers have 80 s of work, and the deadline is 90 s. One more request would be on time, unless a task stalled,
+// live work passed the request, or a zone were lost. So each kind of request has a limit on the backlog, which leaves time for
+// such events (see limits.go). The room that is granted is that limit less the backlog.
+//
+// The package promises that what it grants should be done within the deadline, by the forecasts as of the last tick, and fits in
+// the bound on open requests' bytes. The package may import batcher, demand, catalog and the packages below those.
 package headroom
 
 import (
@@ -72,11 +76,22 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 
 // A usage is what all the versions draw on together. Its numbers are seconds.
 type usage struct {
-	bytes, overhead, doubt, heaviest, dearest float64
-	bulk                                      bulkSlack
-	contested                                 bool
-	// inLine is the fraction of the time that a job must leave to in-line calls. Lone requests come a few at a time, so with
-	// as low a limit they would leave the provers idle.
+	// bytes is the memory of the open lone requests, converted by secondsPerByte.
+	bytes float64
+	// overhead is the batches' fixed costs that come only of the tenants' using different versions.
+	overhead float64
+	// doubt is how much longer than their forecasts the closed batches may take.
+	doubt float64
+	// heaviest is the most work that any tenant holds.
+	heaviest float64
+	// dearest is the highest fixed cost of any version in use.
+	dearest float64
+	// bulk is how much more work could pass the bulk jobs.
+	bulk bulkSlack
+	// contested says that a second tenant holds over half as much work as the heaviest tenant.
+	contested bool
+	// inLine is the fraction of the time that a job must leave to in-line calls. Lone requests need not leave that time: they come
+	// a few at a time, so under a job's limit they would leave the provers idle.
 	inLine float64
 }
 
@@ -93,8 +108,8 @@ func (h *Headroom) openBytes() (seconds float64) {
 	return seconds
 }
 
-// price is that of a request in the version's steady class, or 0 if none can be taken. Asking whether any class could
-// finish it in time would admit more, but under overload the smallest would always be the first to say yes, and the
+// price is the work of one request in the version's steady class, or 0 if no request can be taken. Asking whether any class could
+// finish the request in time would admit more, but under overload the smallest class would always be the first to say yes, and the
 // cluster would spend itself on fixed costs.
 func (h *Headroom) price(v *catalog.Version) float64 {
 	// The menu is as of the last refresh, and the last prover may have left since.
@@ -108,8 +123,8 @@ func (h *Headroom) price(v *catalog.Version) float64 {
 // versions that are loaded must run out of work, so that one of them makes way.
 func (h *Headroom) shut(v *catalog.Version) bool { return h.work.Halted(v) || h.catalog.Crowded }
 
-// terms applies the one test: the work that goes before a request, with what will pass it while it waits, must leave it on
-// time, and it must leave on time the work that it passes.
+// terms applies the one test of admission. A request must be on time behind the work that is ahead of it, and behind the work that
+// will pass it while it waits. And any work that the request passes must still be on time too.
 func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.Terms {
 	t, memory := admission.Terms{Price: h.price(v)}, h.clock.Mark(clock.DueMark)-used.bytes
 	if t.Price == 0 {
@@ -119,7 +134,7 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 	if forJob {
 		t.Price, memory = v.Menu.Short().Price(), math.Inf(1)
 	}
-	if v.Queue.Len() == v.Queue.From(queue.Bulk) {
+	if opensBatch := v.Queue.Len() == v.Queue.From(queue.Bulk); opensBatch {
 		t.Opening = v.Menu.Cover(1).Busy
 	}
 	if h.shut(v) {
@@ -136,13 +151,13 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 	}
 	room := func(heavy, light, memory float64) admission.Room {
 		headroom := min(light, memory)
-		if backlog.Total == 0 && !t.TooSlow {
+		if idleAndAble := backlog.Total == 0 && !t.TooSlow; idleAndAble { // an idle cluster takes at least one request
 			headroom = max(headroom, min(0, memory))
 		}
 		headroom, heavy = min(headroom, used.bulk.alone), min(heavy, used.bulk.aloneHeavy)
 		return admission.Room{Headroom: headroom, Reserve: max(0, headroom-min(heavy, memory-h.clock.Mark(clock.GrowthMark)))}
 	}
-	// Bulk work waits for all other, so only refusals can keep its deadlines. A flood is refused first, by making all the room a reserve.
+	// Bulk work waits for all other work, so only refusals can keep its deadlines. A flood is refused first, by making all the room a reserve.
 	// Standard work is next. Other live work is refused last, and only as far as the jobs need its time.
 	flood := max(0, used.bulk.afterLoss)
 	atEnd := func(heavy, light, memory float64) admission.Room {
@@ -160,7 +175,8 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 		return live, overflow, standard
 	}
 	t.Live, t.Overflow, t.Standard = rooms(used)
-	// Tenants who hold alike need not all be heavy. Only a gateway can tell, by what they ask for.
+	// Several tenants may have similar backlogs, though only some are flooding. Only a gateway can tell which, by what each tenant
+	// asks for. So the room that a single flood would have left is granted too, as an extra for the tenants that are not to blame.
 	if used.contested {
 		used.contested = false
 		live, overflow, standard := rooms(used)

@@ -27,10 +27,13 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 		return nil
 	}
 	longest, known := grant.Terms[service.QueueOf(ask.Model, ask.Longest)]
-	switch {
-	case !known:
+	if !known {
 		return nil
-	case terms.Price > 0 && longest.Price == 0 || longest.TooSlow && !terms.TooSlow && ask.Class != service.Bulk: // though its mean line could be proved
+	}
+	// A job is priced by its mean line, but its longest line must be provable too.
+	longestHasNoProver := terms.Price > 0 && longest.Price == 0
+	longestIsTooSlow := longest.TooSlow && !terms.TooSlow && ask.Class != service.Bulk
+	if longestHasNoProver || longestIsTooSlow {
 		return &admission.Verdict{Busy: service.Busy{RetryAfter: 5 * time.Second, TooSlow: longest.TooSlow}}
 	}
 	served := terms.Price > 0 && !h.shut(v)
@@ -63,7 +66,7 @@ func (h *Headroom) hasRoomForJob(tenant string) bool {
 // kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
 func kept(menu *capacity.Menu) float64 { return max(menu.Bulk.Pool.Spare, 1.0/9) }
 
-// admitBulk admits a job if either the present provers or the declared ones have the room for it.
+// admitBulk admits a job if either the present provers, or the provers that the operator has declared, have room for the job.
 // It leaves the last of the room to the tenants that have no bulk work yet.
 func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Verdict {
 	mark, due := clock.DueMark, h.clock.Now.Add(ask.Within)
@@ -88,7 +91,7 @@ func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Ver
 	return &admission.Verdict{Busy: busy}
 }
 
-// presentRoom is the seconds that the present provers have for a bulk job of so many lines. It counts only on those
+// presentRoom is the seconds that the present provers have for a bulk job of so many lines. It counts only on the provers
 // that would outlast the largest zone or prover, and on no more than demand.BulkShare of the cluster's time.
 func (h *Headroom) presentRoom(v *catalog.Version, lines int, due time.Time, mark float64) float64 {
 	menu := v.Menu.Short()
@@ -114,7 +117,7 @@ func (h *Headroom) spare(mark float64, due time.Time, share float64) float64 {
 type bulkSlack struct {
 	// besideLive allows for live work to go on as it has, and afterLoss for the loss of the largest zone or prover too.
 	besideLive, afterLoss float64
-	// alone allows for neither. The heavier tenants must stop sooner, at aloneHeavy.
+	// alone is the slack if the bulk jobs had the whole cluster from now on. The heavier tenants must stop sooner, at aloneHeavy.
 	alone, aloneHeavy float64
 	// short says that a job has no slack beside live work, and needs most of the cluster's time.
 	short bool
@@ -186,7 +189,7 @@ func (h *Headroom) FindUrgent() {
 		own[j.Key.Tenant] += work - all
 		upTo[j], all = own[j.Key.Tenant], work
 	})
-	// Those that are due before an urgent one must not wait for it.
+	// A job that is due before an urgent job must not wait for the urgent job, so it becomes urgent too.
 	var last time.Time
 	for j, work := range upTo {
 		work = min(loaded+work*float64(len(own)), all)

@@ -8,7 +8,7 @@ import (
 // held is the work of each tenant's open requests. A version's tenants share its batches' fixed costs.
 //
 // The overhead is the part of that work which comes of the tenants' using different versions, however little each
-// asks for. Every tenant needs one batch. One that spreads its requests over many versions answers for the rest itself.
+// asks for. Every tenant needs one batch. A tenant that spreads its requests over many versions answers for its other batches itself.
 func (h *Headroom) held() (held map[string]float64, overhead float64) {
 	held = map[string]float64{}
 	largest, dearest := map[string]float64{}, 0.0
@@ -30,7 +30,7 @@ func (h *Headroom) held() (held map[string]float64, overhead float64) {
 	return held, max(0, overhead-dearest)
 }
 
-// heaviest returns the most that a tenant holds, and whether a second holds over half as much.
+// heaviest returns the most that a tenant holds, and whether a second tenant holds over half as much.
 func heaviest(held map[string]float64) (first float64, contested bool) {
 	var second float64
 	for _, work := range held {
