@@ -35,7 +35,7 @@ There the provers' memory allows batches of only four rows, so requests cost ove
 
 In 31091 and 31783 the test was wrong. A tenant with files sent them only when one more line came in the first tenth of a second. So most of a burst stayed unsent for minutes, and arrived at once in the judged part of the calm.
 That was 20 s of the whole cluster's work under a deadline of 40, and 64 s under one of 90. The files are now offered when the calm begins, three deadlines before it is judged.
-World 31224 had 7 s of such work. We did not find whether it came of a burst.
+World 31224 had 7 s of such work. We did not find whether it came of a burst. So these three pass by a change of the test, and not of the planner. A second reader found the new test as strict.
 
 ## Live calls beside a live flood (IL2)
 

@@ -83,7 +83,8 @@ func (w *world) send(tenant, requests int) {
 }
 
 // flushFiles ends a period's traffic. A tenant sends its files only when one more line comes, so most of a burst could
-// otherwise wait for minutes, and then arrive all at once in a period that is meant to be calm.
+// otherwise wait for minutes, and then arrive all at once in a period that is meant to be calm. The lines that
+// can't be offered now, since they make no whole file or their version is not loaded, are dropped.
 func (w *world) flushFiles() {
 	for tenant := range w.uses {
 		if w.habits[tenant].unsent > 0 {
