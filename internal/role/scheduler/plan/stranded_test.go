@@ -167,17 +167,18 @@ func TestTheLossOfNearlyAllTheCapacityMakesNothingLate(t *testing.T) {
 	loseTheFastest(t, 16, 1, 114*time.Second).expectOnTime()
 }
 
-// The fast prover dies just as a flood begins, and counts as alive for five more seconds.
+// The fast prover dies with no task that could be late, and counts as alive for five more seconds.
 func TestNoWorkIsAdmittedAtTheSpeedOfAProverThatMissesItsHeartbeats(t *testing.T) {
 	t.Parallel()
 	provers := []*simProver{separate(1, 16)[0], separate(2, 1)[1]}
 	s := newCluster(t, 1, prompt, provers)
 	s.mustPublish(scorer(1))
 	s.run(400, time.Minute)
+	s.drain()
 	price := func() float64 { return s.planner.Grant(1).Terms[s.models[0].digest].Price }
 	healthy := price()
 	s.kill(provers[0])
-	if s.run(400, 2500*time.Millisecond); price() < 4*healthy {
+	if s.run(0, 2500*time.Millisecond); price() < 4*healthy {
 		t.Errorf("a request's price went from %.2g s to only %.2g s", healthy, price())
 	}
 }
