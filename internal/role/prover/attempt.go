@@ -175,10 +175,11 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	}()
 
 	need := min(max(a.Memory, 0), a.machine.Memory)
-	if err = a.memory.enter(ctx, need); err != nil {
+	free, err := a.memory.enter(ctx, need)
+	if err != nil {
 		return nil
 	}
-	defer a.memory.leave(need)
+	defer free()
 	ctx, leave := a.cores.enter(ctx, a.Attempt, duty.Takes(a.Memory, a.Narrow))
 	defer leave()
 	ctx = a.watched(ctx)

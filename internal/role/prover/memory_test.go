@@ -167,7 +167,7 @@ func TestGate(t *testing.T) {
 		impatient, cancel := context.WithCancel(t.Context())
 		enter(impatient, 5)
 		enter(t.Context(), 1)
-		expect(6, "a small task may not pass one that waits")
+		expect(6, "a task that is not small may not pass one that waits")
 		cancel()
 		expect(7, "a cancelled task stands in nobody's way")
 		heap = 12
@@ -178,5 +178,34 @@ func TestGate(t *testing.T) {
 		heap = 100
 		g.leave(1)
 		expect(3, "a task that is alone always fits")
+	})
+}
+
+func TestSmallTasksPassALargeOneThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(budget{aim: 200, tasks: 160})
+		g.heap = func() int64 { return 0 }
+		leaves := make(chan func(), 5)
+		for _, need := range []int64{100, 100, 10, 10, 10} {
+			go func() {
+				if leave, err := g.enter(t.Context(), need); err == nil {
+					leaves <- leave
+				}
+			}()
+			synctest.Wait()
+		}
+		if g.inUse() != 120 {
+			t.Fatalf("%d is in use: two small tasks should have passed, and no third", g.inUse())
+		}
+		(<-leaves)()
+		if synctest.Wait(); g.inUse() != 130 {
+			t.Fatalf("%d is in use: the small tasks should not keep the large one out", g.inUse())
+		}
+		for range 4 {
+			(<-leaves)()
+		}
+		if g.inUse() != 0 {
+			t.Errorf("%d is left in use", g.inUse())
+		}
 	})
 }
