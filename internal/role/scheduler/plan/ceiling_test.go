@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 )
 
 // A backlog is bulk jobs of the 60M model on provers of 8 cores in three regions, beside calls to six small models that are due in a second.
@@ -15,6 +16,8 @@ type backlog struct {
 	target time.Duration
 	memory float64
 	calls  float64
+	// firstSpeed is that of one prover, where the others have 1.
+	firstSpeed float64
 }
 
 // play returns the bulk lines a second, and the calls' waits.
@@ -24,6 +27,7 @@ func (c backlog) play(tb testing.TB, length time.Duration) (s *sim, rate float64
 	for i, p := range provers {
 		p.taskCores, p.zone, p.distance = 4, fmt.Sprint(i%3), []time.Duration{0, 50 * time.Millisecond, 70 * time.Millisecond}[i%3]
 	}
+	provers[0].host.speed = c.firstSpeed
 	s = newCluster(tb, 1, prompt, provers[:first])
 	s.sealTime, s.sealers, s.commitTime, s.rowTime = 100*time.Millisecond, make([]time.Time, 6), 90*time.Millisecond, 5*time.Microsecond
 	for id := range byte(inLineModels) {
@@ -56,7 +60,7 @@ func (c backlog) play(tb testing.TB, length time.Duration) (s *sim, rate float64
 
 func TestABacklogPassesFiftyThousandASecondBesideCallsDueInASecond(t *testing.T) {
 	t.Parallel()
-	s, rate, calls := backlog{63, time.Second, 4, 2400}.play(t, 10*time.Second)
+	s, rate, calls := backlog{63, time.Second, 4, 2400, 1}.play(t, 10*time.Second)
 	if rate < 50_000 || calls.p99 > 1.5 || sum(s.refused) > 0 {
 		t.Errorf("%.0f lines a second, beside %v: %v", rate, calls, s)
 	}
@@ -65,10 +69,22 @@ func TestABacklogPassesFiftyThousandASecondBesideCallsDueInASecond(t *testing.T)
 	}
 }
 
+func TestOneVeryFastProverMakesNoStragglersOfABacklog(t *testing.T) {
+	t.Parallel()
+	s, rate, _ := backlog{21, prompt.Target, 3, 160, 3}.play(t, 30*time.Second)
+	copied := 0
+	for _, n := range s.incidents[command.Straggled] {
+		copied += n
+	}
+	if rate < 18_000 || copied > 100 {
+		t.Errorf("%.0f lines a second, and %d stragglers: %v", rate, copied, s)
+	}
+}
+
 func BenchmarkBacklog(b *testing.B) {
 	for _, c := range []backlog{
-		{21, prompt.Target, 1, 160}, {21, prompt.Target, 2, 160},
-		{63, time.Second, 1, 2400}, {63, time.Second, 4, 2400}, {63, prompt.Target, 4, 2400}, {126, time.Second, 8, 2400},
+		{21, prompt.Target, 1, 160, 1}, {21, prompt.Target, 2, 160, 1},
+		{63, time.Second, 1, 2400, 1}, {63, time.Second, 4, 2400, 1}, {63, prompt.Target, 4, 2400, 1}, {126, time.Second, 8, 2400, 1},
 	} {
 		b.Run(fmt.Sprintf("cores=%d,target=%v,memory=%v", 8*c.provers, c.target, c.memory), func(b *testing.B) {
 			for b.Loop() {

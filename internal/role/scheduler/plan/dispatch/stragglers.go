@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
@@ -48,7 +49,11 @@ func (d *Dispatcher) straggles(a *workload.Attempt) bool {
 	t, left := a.Task, d.work.LateAfter(a)-a.Job.Service(d.clock.Now)
 	speed := d.meter.Speed(a.Prover.Name)
 	// A copy is left to finish, or copies would go on displacing each other.
-	if left <= 0 || t.Copies > 0 || speed*capacity.SlowBias >= t.Batch.Version.Fastest {
+	isCopied := t.Copies > 0
+	// Beside one very fast prover all the others are slow, and most of a backlog's tasks would be copied.
+	canAfford := t.Batch.Service == service.Bulk && d.hasTime(t.Batch)
+	isFast := speed*capacity.SlowBias >= t.Batch.Version.Fastest
+	if left <= 0 || isCopied || canAfford || isFast {
 		return left <= 0
 	}
 	fastest := 0.0
