@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 )
@@ -101,6 +103,19 @@ func loadAdmin(dir string) (*cluster.Config, error) {
 		return nil, usageError(fmt.Errorf("--dir: %w", err))
 	}
 	return config, nil
+}
+
+// lockAdmin is loadAdmin for a command that must not run beside another of its kind.
+func lockAdmin(dir string) (_ *cluster.Config, unlock func() error, _ error) {
+	unlock, err := durable.LockDir(filepath.Join(dir, string(cluster.Admin)))
+	if err != nil {
+		return nil, nil, usageError(fmt.Errorf("--dir: %w", err))
+	}
+	config, err := loadAdmin(dir)
+	if err != nil {
+		unlock()
+	}
+	return config, unlock, err
 }
 
 // loadRoots returns nil, which means the system's roots, if path is empty.

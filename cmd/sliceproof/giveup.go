@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/durable"
-	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
@@ -26,15 +23,11 @@ type giveUpCmd struct {
 }
 
 func (c *giveUpCmd) Run(ctx context.Context, con *console) error {
-	unlock, err := durable.LockDir(filepath.Join(c.Dir, string(cluster.Admin))) // so that each record has the one before
-	if err != nil {
-		return usageError(fmt.Errorf("--dir: %w", err))
-	}
-	defer unlock()
-	operator, err := loadAdmin(c.Dir)
+	operator, unlock, err := lockAdmin(c.Dir) // so that each record has the one before
 	if err != nil {
 		return err
 	}
+	defer unlock()
 	credentials, err := rpc.LoadOperator(operator)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/admin/access"
-	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
@@ -39,15 +38,11 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
-	unlock, err := durable.LockDir(filepath.Join(c.Dir, string(cluster.Admin))) // so that each replacement counts the one before
-	if err != nil {
-		return usageError(fmt.Errorf("--dir: %w", err))
-	}
-	defer unlock()
-	operator, err := loadAdmin(c.Dir)
+	operator, unlock, err := lockAdmin(c.Dir) // so that each replacement counts the one before
 	if err != nil {
 		return err
 	}
+	defer unlock()
 	if err := admin.CheckReplaceable(ctx, operator, c.Name); err != nil {
 		return err
 	}
