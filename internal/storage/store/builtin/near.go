@@ -19,7 +19,7 @@ import (
 var LeadCall = call[[]string, bool]("lead", 4<<10, 16)
 
 const (
-	// returnEvery is how often a client that has left the near stores tries one again.
+	// A client that has left the near stores tries them again at once, and then once in returnEvery.
 	returnEvery = time.Second
 	// A new scheduler first asks for the lead after inviteEvery, since a change of leader would add to the fault that it has come to mend.
 	inviteEvery = 3 * time.Second
@@ -38,7 +38,7 @@ type homing struct {
 func (c *Client) nearStores() []bool { return c.credentials.Near(c.credentials.Stores()) }
 
 // prefer makes the store that has answered a call the first to be asked. But a near store that has refused the call keeps its place:
-// a refusal costs no time, and every store refuses during an election.
+// a refusal costs no time, and every store refuses during a long election.
 func (c *Client) prefer(answered, askedFirst int, firstRefused bool) {
 	if answered != askedFirst && !(firstRefused && c.nearStores()[askedFirst]) {
 		c.preferred.CompareAndSwap(int32(askedFirst), int32(answered))
@@ -53,11 +53,11 @@ func (c *Client) returnToNearStore() {
 	if time.Now().Before(h.returnAt) {
 		return
 	}
-	h.returnAt = time.Now().Add(returnEvery)
 	near, stores := c.nearStores(), c.credentials.Stores()
 	if near[int(c.preferred.Load())%len(near)] {
 		return
 	}
+	h.returnAt = time.Now().Add(returnEvery)
 	for i := range near {
 		if near[i] {
 			go func() {

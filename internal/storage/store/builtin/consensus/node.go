@@ -96,6 +96,7 @@ type Node[R any] struct {
 	raw        *raft.RawNode
 	leader     uint64
 	newLeader  chan struct{} // closed when leader changes
+	leaderLost time.Time     // when the member last ceased to know of a leader
 	behind     bool
 	succession succession
 	ticks      uint64
@@ -195,8 +196,11 @@ func (n *Node[R]) drive(f func()) {
 		if ready.SoftState != nil && ready.Lead != n.leader {
 			close(n.newLeader)
 			n.leader, n.newLeader = ready.Lead, make(chan struct{})
-			if n.leader == id(n.config.Self) {
+			switch n.leader {
+			case id(n.config.Self):
 				n.config.Logger.Info("this store now leads the stores")
+			case raft.None:
+				n.leaderLost = time.Now()
 			}
 		}
 		for _, read := range ready.ReadStates {

@@ -14,6 +14,8 @@ package consensus
 // Raft is safe whenever members stand and whichever messages are lost, and no read here relies on a leader's lease.
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -87,4 +89,29 @@ func (n *Node[R]) admit(m *pb.Message) bool {
 		}
 	}
 	return true
+}
+
+// electionTime is how long after the loss of its leader a member expects the next leader.
+const electionTime = electionTicks * tick
+
+// OutlastElection takes the error of a Propose or a Sync. If a change of leader caused the error, OutlastElection waits for the new leader, and
+// reports true. It reports false once the member has had no leader for electionTime, since the member may then be cut off.
+func (n *Node[R]) OutlastElection(ctx context.Context, err error) bool {
+	if !errors.Is(err, ErrNoLeader) && !errors.Is(err, errLeaderChanged) {
+		return false
+	}
+	n.mu.Lock()
+	led, newLeader, lost := n.leader != raft.None, n.newLeader, n.leaderLost
+	n.mu.Unlock()
+	if led {
+		return true
+	}
+	select {
+	case <-newLeader:
+		return true
+	case <-time.After(electionTime - time.Since(lost)):
+	case <-n.life.Done():
+	case <-ctx.Done():
+	}
+	return false
 }

@@ -60,3 +60,27 @@ func TestTheLeadMovesToTheElectedScheduler(t *testing.T) {
 	d.decide("after", "proof")
 	d.expect("after", "proof")
 }
+
+// On a busy machine an election may outlast the store's patience, so the leader is paused up to five times.
+func TestAStoreKeepsACallThroughAnElection(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
+	var err error
+	for try := range 5 {
+		leader := d.leader()
+		follower := credentials.Stores()[(leader+1)%len(d.nodes)]
+		d.pause(leader)
+		group := []builtin.Submission{{Request: request(fmt.Sprint(try), d.version), Since: d.version.Since}}
+		var answers *[]builtin.Answer
+		answers, err = builtin.AcceptCall.Call(d.ctx, credentials, follower, &group)
+		if d.resume(leader); err == nil {
+			if status := (*answers)[0].Status; status.State != store.Open || !status.Fresh {
+				t.Errorf("the request's status is %+v", status)
+			}
+			return
+		}
+		d.awaitRedundant()
+	}
+	t.Errorf("the follower refused every time: %v", err)
+}

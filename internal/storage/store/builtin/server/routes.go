@@ -116,6 +116,11 @@ func route[Request, Reply any](
 		defer cancel()
 		start := time.Now()
 		reply, err := h(ctx, *request)
+		// Suppose that every store refused calls during an election. Each caller would go round the stores, and the new leader would get
+		// every call from several of them, across regions, just when it has a backlog. So the first store keeps the call, and makes it again.
+		if servesClients := caller.Role == cluster.Gateway || caller.Role == cluster.Scheduler; servesClients && s.member.Voter().OutlastElection(ctx, err) {
+			reply, err = h(ctx, *request)
+		}
 		// This comes after h, which has caught up with the leader if its answer must be the latest.
 		if caller.Role == cluster.Gateway && s.meta().Sealed {
 			err = voter.ErrSealed

@@ -212,6 +212,11 @@ func (v *Voter) Status() consensus.Status {
 	return v.node.Status()
 }
 
+// OutlastElection is consensus.Node.OutlastElection. It is false for a nil voter.
+func (v *Voter) OutlastElection(ctx context.Context, err error) bool {
+	return v != nil && v.node.OutlastElection(ctx, err)
+}
+
 // Leads reports whether this voter believes that it is the leader.
 func (v *Voter) Leads() bool {
 	status := v.Status()
