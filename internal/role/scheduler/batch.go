@@ -69,13 +69,13 @@ func (t *term) inFlight(b *batch) bool {
 	return t.planner.InFlight(b.Batch)
 }
 
-// open records a new batch. Its proving doesn't wait: the record only saves work
+// open gives a new batch its seed, and may record the batch. Its proving doesn't wait: the record only saves work
 // for the next scheduler.
-func (t *term) open(of *command.Batch) {
+func (t *term) open(c command.Open) {
 	var seed [32]byte
 	rand.Read(seed[:])
-	b := t.newBatch(of, seed)
-	if b.Trial() {
+	b := t.newBatch(c.Batch, seed)
+	if !c.Record {
 		return
 	}
 	pieces := t.feeder.piecesOf(b.members())

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
@@ -16,6 +17,9 @@ import (
 // can admit requests at once. Each version has one for its costs.
 type measurements struct {
 	*tenure
+	// loading ends once speeds and scaling are as the last scheduler saved them.
+	loading sync.WaitGroup
+	speeds  capacity.Record
 	// These belong to the term's lock.
 	speedsSaved, scalingSaved time.Time
 	scaling                   demand.Record // as it was last saved
@@ -30,6 +34,11 @@ const (
 
 // fleetKey stands in for a model commitment in the key of the provers' speeds.
 var fleetKey shape.Digest
+
+func (m *measurements) startLoading() {
+	m.loading.Go(func() { m.load(fleetKey, speedsName, &m.speeds) })
+	m.loading.Go(func() { m.load(fleetKey, scalingName, &m.scaling) })
+}
 
 // load leaves value as it is if it can't be read, since it can be measured again.
 func (m *measurements) load(model shape.Digest, name string, value any) {

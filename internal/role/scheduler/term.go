@@ -25,7 +25,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/demand"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
@@ -143,6 +142,7 @@ func (t *term) run() error {
 	defer tookOver()
 	t.Log.Info("elected scheduler", "term", t.number)
 	elected := time.Now()
+	t.measurements.startLoading() // beside the listing, since each takes round trips between regions
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
 	defer t.withdraw()
@@ -226,10 +226,8 @@ func (t *term) takeOver(change store.Change, elected time.Time) bool {
 	forPieces, cancel := context.WithTimeout(ctx, piecesTime(change.Accepted))
 	defer cancel()
 	feedRecorded := t.feeder.readRecorded(forPieces, change, &reading)
-	var record capacity.Record
-	reading.Go(func() { t.measurements.load(fleetKey, speedsName, &record) })
-	reading.Go(func() { t.measurements.load(fleetKey, scalingName, &t.measurements.scaling) })
 	reading.Wait()
+	t.measurements.loading.Wait()
 	if t.ctx.Err() != nil {
 		return false
 	}
@@ -238,7 +236,7 @@ func (t *term) takeOver(change store.Change, elected time.Time) bool {
 	config.Provers, config.FirstStamp = t.callers.expectedProvers(), firstStamp(change)
 	config.StoringOverlap, config.Memory = t.storingOverlap(), t.Memory
 	config.Limits, config.Scaling = demand.Limits{Cores: t.Node.MaxProverCores, Replicas: t.Node.ReplicaLimit()}, t.measurements.scaling
-	t.planner = plan.New(time.Now(), config, record)
+	t.planner = plan.New(time.Now(), config, t.measurements.speeds)
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, v := range known {
 			t.library.describe(p, now, v)
@@ -433,7 +431,7 @@ func (t *term) execute(c command.Command) {
 	case command.Wake:
 		t.gate.wake(c.Prover)
 	case command.Open:
-		t.open(c.Batch)
+		t.open(c)
 	case command.Referee:
 		go t.referee.runChunk(contents(c.Batch), c)
 	case command.Arbitrate:

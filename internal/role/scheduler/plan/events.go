@@ -90,11 +90,7 @@ func (p *Planner) Decide(now time.Time, keys ...queue.Key) {
 // the members to new batches, unless all of them are still queued.
 func (p *Planner) Recover(now time.Time, record command.Batch) *command.Batch {
 	p.clock.Advance(now)
-	b := p.work.Recover(record, p.requests)
-	if b != nil {
-		p.work.Rejoin(b, p.batcher.InLineWait())
-	}
-	return b
+	return p.work.Recover(record, p.requests)
 }
 
 // SetSealers says how many seals can be made at once. At first one is taken to.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
 func TestInLineWorkStaysInTheSchedulersRegion(t *testing.T) {
@@ -42,22 +43,26 @@ func TestInLineWorkStaysInTheSchedulersRegion(t *testing.T) {
 	s.drain()
 }
 
-// Only a convoy's tasks take a prover's extra slots, so any other batch would be overtaken by the requests that came after it.
-func TestRecoveredInLineBatchesShareConvoys(t *testing.T) {
+func TestANewSchedulerProvesTheOpenInLineCallsInOneBatchOfEachVersion(t *testing.T) {
 	t.Parallel()
 	s := newInLineSim(t, 2, time.Second)
-	for s.serve(10*time.Second, func() {}); len(s.recorded) < 2; {
+	for s.serve(10*time.Second, func() {}); len(s.planner.work.Batches) < 2; {
 		s.serve(step, func() {})
 	}
 	s.elect()
-	recovered := s.planner.work.Batches
-	if len(recovered) < 2 || recovered[0].Convoy != recovered[1].Convoy {
-		t.Errorf("of %d recovered batches, the first two don't share a convoy", len(recovered))
+	batches := map[*workload.Batch]bool{}
+	for len(s.open) > 0 {
+		for _, b := range s.planner.work.Batches {
+			batches[b] = true
+		}
+		s.advance()
 	}
-	for _, b := range recovered {
-		if b.Convoy == nil {
-			t.Errorf("batch %s is in no convoy", b.ID)
+	for b := range batches {
+		if b.Recovered || b.Convoy == nil {
+			t.Errorf("batch %s is the last scheduler's, or in no convoy", b.ID)
 		}
 	}
-	s.drain()
+	if len(batches) == 0 || len(batches) > inLineModels {
+		t.Errorf("%d versions had %d batches", inLineModels, len(batches))
+	}
 }

@@ -363,7 +363,10 @@ func (s *sim) execute(c command.Command) {
 		}
 	case command.Open:
 		for _, key := range c.Batch.Members {
-			s.open[key].batched, s.recorded[c.Batch.ID] = true, c.Batch
+			s.open[key].batched = true
+		}
+		if c.Record {
+			s.recorded[c.Batch.ID] = c.Batch
 		}
 	case command.Drop:
 		delete(s.recorded, c.Batch.ID)

@@ -16,8 +16,12 @@ import (
 // finished before the next event.
 type Command interface{ command() }
 
-// Open says to draw a new batch's seed and, unless it is a trial, record it.
-type Open struct{ Batch *Batch }
+// Open says to draw a new batch's seed.
+type Open struct {
+	Batch *Batch
+	// Record says to keep the batch in the storage too, so that the next scheduler can go on with it.
+	Record bool
+}
 
 // Wake says that a prover's Orders have changed.
 type Wake struct{ Prover string }

@@ -125,7 +125,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	if hasRoom {
 		w.planPipeline(b, f)
 	}
-	w.out.Emit(command.Open{Batch: b.Batch})
+	w.out.Emit(command.Open{Batch: b.Batch, Record: w.isWorthRecording(b)})
 	return b
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
 
@@ -33,7 +32,7 @@ func (w *Workload) goesFirst(b *Batch) bool {
 		return false
 	}
 	wait := b.Due.Sub(b.Oldest)
-	brief := b.Convoy != nil && !b.Recovered && b.lead <= briefLead*wait.Seconds()
+	brief := b.Convoy != nil && b.lead <= briefLead*wait.Seconds()
 	return b.members.InLine() || brief && wait < w.clock.Target
 }
 
@@ -73,25 +72,11 @@ func (w *Workload) timeConvoy(s *Stack) {
 	s.forecast = w.meter.StackTime(s.size)
 }
 
-// A convoy of recovered batches has at most recoveredUnits, and waits recoveredPatience for them. That covers a new term's warm-up.
-const recoveredUnits, recoveredPatience = 6, time.Second
-
-// Rejoin puts a recovered batch into a convoy with those that were recovered just before. Otherwise the convoys of later requests
-// would overtake the batch, though its callers have waited longest.
-func (w *Workload) Rejoin(recovered *command.Batch, within time.Duration) {
-	b := w.Batches[slices.IndexFunc(w.Batches, func(b *Batch) bool { return b.Batch == recovered })]
-	if b.Service != service.Live || b.Due.Sub(b.Oldest) > within {
-		return
-	}
-	units := map[*Convoy]int{}
-	for _, other := range w.Batches {
-		units[other.Convoy] += other.Class.Units
-	}
-	for _, other := range w.Batches {
-		if other.Recovered && other.Convoy != nil && units[other.Convoy]+b.Class.Units <= recoveredUnits {
-			w.Join(b, other.Convoy, 0, false)
-			return
-		}
-	}
-	w.Join(b, &Convoy{LeaveBy: w.clock.Now.Add(recoveredPatience)}, 0, false)
+// isWorthRecording reports whether the next scheduler should go on with a batch. Suppose that it went on with the in-line batches. Each
+// version has two or three, which are small, so it would pay for several stacks and seals just when it has a backlog. Their requests
+// cost less, and end sooner, in the backlog's own batches.
+func (w *Workload) isWorthRecording(b *Batch) bool {
+	wait := b.Due.Sub(b.Oldest)
+	inLine := b.Service == service.Live && wait <= service.InLineWait && wait < w.clock.Target
+	return !inLine
 }
