@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -71,8 +72,45 @@ func (w wire) Write(p []byte) (int, error) {
 	return w.Conn.Write(p)
 }
 
-func startThree(t *testing.T) []*testMember {
-	members := []*testMember{{}, {}, {}}
+// delayed returns a connection whose writes reach conn so much later.
+func delayed(conn net.Conn, by time.Duration) net.Conn {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	outer, inner := net.Pipe()
+	packets := make(chan packet, 1<<12)
+	go func() {
+		io.Copy(inner, conn)
+		inner.Close()
+	}()
+	go func() {
+		defer close(packets)
+		for buffer := make([]byte, 1<<16); ; {
+			n, err := inner.Read(buffer)
+			if err != nil {
+				return
+			}
+			packets <- packet{slices.Clone(buffer[:n]), time.Now().Add(by)}
+		}
+	}()
+	go func() {
+		defer conn.Close()
+		for p := range packets {
+			time.Sleep(time.Until(p.due))
+			conn.Write(p.data)
+		}
+	}()
+	return outer
+}
+
+func startThree(t *testing.T) []*testMember { return startMembers(t, 3, nil) }
+
+// startMembers takes the time that a message needs between two members, or nil.
+func startMembers(t *testing.T, count int, delay func(from, to int) time.Duration) (members []*testMember) {
+	for range count {
+		members = append(members, &testMember{})
+	}
 	for i, m := range members {
 		stall := errorfs.InjectorFunc(func(op errorfs.Op) error {
 			for m.stalled.Load() && op.Kind == errorfs.OpFileWrite {
@@ -93,10 +131,13 @@ func startThree(t *testing.T) []*testMember {
 			}
 			near, far := net.Pipe()
 			go node.Receive(far, i)
+			if delay != nil {
+				near = delayed(near, delay(i, to))
+			}
 			return wire{near, m, members[to]}, nil
 		}
 		m.node.Store(must(Start(Config[int]{
-			Self: i, Count: 3, DB: m.db, Log: must(ReadLog(m.db, m.applied)), Apply: m.apply, Dial: dial,
+			Self: i, Count: count, DB: m.db, Log: must(ReadLog(m.db, m.applied)), Apply: m.apply, Dial: dial,
 			Logger: slog.New(slog.DiscardHandler),
 		})))
 		t.Cleanup(func() {
@@ -105,6 +146,9 @@ func startThree(t *testing.T) []*testMember {
 			m.node.Load().Stop()
 			check(m.db.Close())
 		})
+		if delay != nil {
+			time.Sleep(rand.N(tick)) // or all would tick at the same instant
+		}
 	}
 	return members
 }
@@ -239,5 +283,47 @@ func TestASilentLeaderIsReplacedInOneElection(t *testing.T) {
 				t.Errorf("it took %v and %d terms", took, other.Synced().Term-term)
 			}
 		})
+	}
+}
+
+// Four votes of five elect a leader, so two candidates are enough to split the votes. The follower beside the dead leader has the longest log.
+// The times are random, and a split is only rare. Followers that back any contender with a log as late as their own split 8% of these elections.
+func TestSixMembersInThreeRegionsReplaceALeaderInOneElection(t *testing.T) {
+	t.Parallel()
+	oneWay := [3][3]time.Duration{{0, 15, 25}, {15, 0, 35}, {25, 35, 0}}
+	const rounds = 200
+	var times []time.Duration
+	split := 0
+	for range rounds {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Second) }) // for the last messages
+			members := startMembers(t, 6, func(from, to int) time.Duration { return (1 + oneWay[from%3][to%3]) * time.Millisecond })
+			leader := members[0].commit(t, "first")
+			old, other := members[leader].node.Load(), members[(leader+1)%6].node.Load()
+			for range 20 + rand.N(50) {
+				go old.Propose(t.Context(), []byte("more"))
+				time.Sleep(rand.N(tick / 2))
+			}
+			term, began := old.Synced().Term, time.Now()
+			if rand.N(2) == 0 { // the last entry reaches only the leader's own region
+				for i, m := range members {
+					if i%3 != leader%3 {
+						m.ignores.Store(members[leader])
+					}
+				}
+				go old.Propose(t.Context(), []byte("last"))
+				time.Sleep(2 * time.Millisecond)
+			}
+			members[leader].deaf.Store(true)
+			eventually(t, "another leads", func() bool { s := other.Status(); return s.Led && s.Leader != leader })
+			times = append(times, time.Since(began))
+			if members[(leader+1)%6].commit(t, "second"); other.Synced().Term != term+1 {
+				split++
+			}
+		})
+	}
+	slices.Sort(times)
+	if t.Logf("%d split; the median took %v, and the slowest %v", split, times[rounds/2], times[rounds-1]); split > rounds/100 {
+		t.Errorf("the votes were split in %d elections of %d", split, rounds)
 	}
 }

@@ -7,9 +7,10 @@ package consensus
 //  1. A follower that finds the leader silent forgets the leader, which lets the follower grant pre-votes.
 //  2. The follower then asks for pre-votes at every tick, until the term changes or Raft's own time-out is due.
 //  3. A pre-vote changes nothing until a majority grants it, so no single follower can depose a leader.
-//  4. Followers find the leader silent at the same moment, and would split the votes. So among equal logs, a follower
-//     backs only the lowest member that it has heard from. If that member can't lead, as when its disk is full, Raft's own
-//     election follows.
+//  4. Followers find the leader silent at about the same moment, and would split the votes. Six members need four votes of five, so two
+//     candidates are enough for that. So a follower backs only the best contender that it has heard of: the one with the latest log,
+//     and among equal logs the lowest member. A follower that has heard of a better contender than itself gives up its own pre-vote.
+//     If the best contender can't lead, as when its disk is full, Raft's own election follows.
 //
 // Raft is safe whenever members stand and whichever messages are lost, and no read here relies on a leader's lease.
 
@@ -34,7 +35,17 @@ type succession struct {
 	// ticksLeft is how much longer this member hurries to replace that leader.
 	ticksLeft int
 	// favourite is the member that this member backs while it hurries.
-	favourite uint64
+	favourite contender
+}
+
+// A contender is a member that asks for pre-votes, and the end of its log.
+type contender struct {
+	id  uint64
+	log recovery.Position
+}
+
+func (c contender) beats(other contender) bool {
+	return other.log.Before(c.log) || c.log == other.log && c.id < other.id
 }
 
 // watchLeader is called at every tick. It needs n.mu.
@@ -48,13 +59,13 @@ func (n *Node[R]) watchLeader(now time.Time) {
 	if s.heard = false; following && s.pulse.Silent() {
 		n.config.Logger.Info("the stores' leader has fallen silent", "limit", s.pulse.Limit().Round(time.Millisecond))
 		n.raw.ForgetLeader()
-		s.term, s.ticksLeft, s.favourite = status.GetTerm(), electionTicks, id(n.config.Self)
+		s.term, s.ticksLeft, s.favourite = status.GetTerm(), electionTicks, contender{id(n.config.Self), n.Synced()}
 	}
 	if !following {
 		s.pulse.Withdraw()
 	}
 	if n.hurrying() {
-		backsItself, diskIdle := s.favourite == id(n.config.Self), n.writingSince.Load() == nil
+		backsItself, diskIdle := s.favourite.id == id(n.config.Self), n.writingSince.Load() == nil
 		if s.ticksLeft--; backsItself && diskIdle {
 			n.raw.Campaign()
 		}
@@ -80,13 +91,14 @@ func (n *Node[R]) admit(m *pb.Message) bool {
 		if !n.hurrying() {
 			return true
 		}
-		own, rival := n.Synced(), recovery.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if own == rival && m.GetFrom() > s.favourite {
+		rival := contender{m.GetFrom(), recovery.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}}
+		if s.favourite.beats(rival) {
 			return false
 		}
-		if !rival.Before(own) {
-			s.favourite = m.GetFrom()
-		}
+		s.favourite = rival
+	case pb.MsgPreVoteResp:
+		hasGivenUp := n.hurrying() && s.favourite.id != id(n.config.Self)
+		return !hasGivenUp || m.GetReject() // a refusal may tell of a later term
 	}
 	return true
 }
