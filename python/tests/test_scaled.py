@@ -125,12 +125,13 @@ class Scaled(unittest.TestCase):
         layers = [
             f"n{i} = LayerNormalization(s{i}, gain, bias) b{i} = MatMul(n{i}, up) c{i} = Gelu(b{i}) d{i} = MatMul(c{i}, down) "
             f"s{i + 1} = Sum(s{i}, d{i}{added})"
-            for i, added in enumerate(["", ", massive", *[""] * 6, ", undone"], 10)
+            for i, added in enumerate(["", ", massive", "", *[", slight"] * 4, "", "", ", undone"], 10)
         ]
-        head = f"s10 = Identity(h) {' '.join(layers)} z = LayerNormalization(s19, gain, bias) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)"
+        head = f"s10 = Identity(h) {' '.join(layers)} z = LayerNormalization(s20, gain, bias) p = ReduceMean<keepdims = 0>(z, one) y = MatMul(p, out)"
         original = encoder(head)
         massive = f32(3000 * (np.arange(WIDTH) == 5))
-        original.graph.initializer.extend([onnx.numpy_helper.from_array(massive, "massive"), onnx.numpy_helper.from_array(-massive, "undone")])
+        for name, values in {"massive": massive, "undone": -massive, "slight": normal(WIDTH) / 50}.items():
+            original.graph.initializer.append(onnx.numpy_helper.from_array(values, name))
         self.prepare(original)
         self.check(texts(20))
 

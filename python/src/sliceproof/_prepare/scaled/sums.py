@@ -74,7 +74,7 @@ class _Piece:
     exponent: Coded | None = None
     gains: Array | None = None  # of the channels, each at most 1 in size. They are rounded only once the multiplier is known
     rest: rests.Rest | None = None
-    is_update: bool = False  # whether it is a layer's result
+    is_stream: bool = False  # whether it is an earlier sum, and not a layer's result or a table
 
 
 def _table_piece(p: Program, columns: Array, letters: str, index: Node | None = None, least: int = -200) -> _Piece:
@@ -97,7 +97,7 @@ def _dense_piece(p: Program, layer: Dense, is_fixed: bool, is_in_stream: bool) -
     size = float(norms(layer.weights.ravel())) * x.size * 1.1 + 2.0 ** (shift + 15 + (x.exponent.values.max() if x.exponent else 0)) * float(norms(gains))
     norm = max(_spectral(layer.weights) * NORM / 2.0 ** (shift + 15), q.size)
     share = 0.15 if is_in_stream else 0.3  # of the sum's range. A stream's sum may have two updates
-    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(share * WIDE / norm)), x.exponent, is_update=True)
+    return _Piece(q, letters, norm, size, shift + 15, 14 if is_fixed else math.floor(math.log2(share * WIDE / norm)), x.exponent)
 
 
 def _is_stream(x: Real) -> bool:
@@ -120,7 +120,7 @@ def _piece(p: Program, x: Real, part: Part, is_fixed: bool) -> tuple[_Piece, Arr
         return _dense_piece(p, layer, is_fixed, _is_stream(x)), layer.bias[:, None]
     source = fitted(p, source)
     gains, rest = (gain / 2.0**shift, None) if has_gains else (None, source.rest)
-    return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gains, rest), np.zeros(())
+    return _Piece(source.node, letters, NORM, source.size * 2.0**shift, shift, 14, source.exponent, gains, rest, is_stream=True), np.zeros(())
 
 
 def _pieces(p: Program, x: Real, is_fixed: bool) -> list[_Piece]:
@@ -168,7 +168,7 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool, keeps_res
     code = exponents[0] if exponents else None
     terms: list[Term] = []
     for piece, shift in zip(pieces, shifts, strict=True):
-        terms += _terms(p, piece, shift - unit, code, is_fixed or keeps_rest and piece.is_update)
+        terms += _terms(p, piece, shift - unit, code, is_fixed or keeps_rest and not piece.is_stream)
     if len(unit) == 1:
         return p.sum("o" + x.letter, WIDE - 1, *terms), int(unit[0])
     units = replace(exponents[0], values=unit)
