@@ -34,10 +34,19 @@ Our size is that of one request's whole receipt, with the card and the output, w
 
 | Not run | Why |
 |---|---|
-| Jolt Atlas | Its licence makes any use the acceptance of a contract, and it pins a newer Rust than we had. Its README gives 1.16 s on 32 Graviton3 cores for GPT-2 at 16 tokens, with a proof of 1.33 MiB, a target of 128 bits and no zero knowledge |
+| Jolt Atlas (637cad53) | Its licence allows evaluation, but makes any use the acceptance of a contract that binds the user's company and indemnifies the authors. It also pins a newer Rust than we had, and 35 crates from git repositories that are in no registry. We did not try to build it |
 | DeepProve | A like licence, and nine dependencies that are in no registry. We did not try to build it |
 | JSTprove 2.12.1 | It installs, but its licence grants no right to run it |
 | zkGPT | It asks for 200 GB of memory |
+
+**Jolt Atlas's own figures** are from its README, on 32 Graviton3 cores. Ours are three runs of 0.3.0's `BenchmarkTokens -tokens 16/2/1` on four busy cores of Zen 5, with real weights, the forward pass and the seal. The machines and the statements differ, so **these give no ratio**.
+
+| One request of 16 tokens | Jolt Atlas, as published | Ours |
+|---|---|---|
+| GPT-2 | 1.16 s, which is at most 37 core-seconds | 2.0 to 2.2 s, and 3.5 to 4.4 core-seconds, for the last token's logits only |
+| An encoder of 33M | 0.83 s for BGE-small, which is at most 27 core-seconds | 1.2 to 1.3 s for E5-small, and 2.0 to 2.3 core-seconds |
+| What is proved | Its fixed-point copy of the model, with a target of 128 bits | The prepared file, with 100 proven bits |
+| What is hidden | Nothing. The verifier needs the model, the input and the output | The weights and the input |
 
 ## The rest of this page
 
