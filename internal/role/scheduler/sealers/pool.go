@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	// firstGuess is what a task is taken to need until one has been timed.
-	firstGuess = 2 * time.Second
+	// Until a task has been timed, tasks are taken to need firstGuess, so that none gets a needless copy. But they are dealt as if
+	// they needed quickGuess. Beside firstGuess no distance would count, and a new term would send its second seal abroad.
+	firstGuess, quickGuess = 2 * time.Second, 150 * time.Millisecond
 	// A sealer's timing is forgotten after forgetAfter, so that one which was slow is tried again.
 	forgetAfter = time.Minute
-	// A task takes about so many round trips: one for the call, and more for TCP to send a proof each way.
-	roundTrips = 4
+	// A sealer that has not been timed lately has a cold connection, over which TCP takes about so many round trips to send a proof each way.
+	roundTrips = 8
 )
 
 // A Pool is the sealers that a scheduler hears, for one kind of task. The zero value is empty. It is safe for concurrent use.
@@ -113,21 +114,21 @@ func (p *Pool) Live() (peers []cluster.Peer) {
 func (p *Pool) Slots() (slots float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	best := p.usual()
+	best := p.usual(firstGuess)
 	for _, s := range p.live() {
 		slots += float64(s.slots) * min(1, float64(best)/float64(s.expected(best)))
 	}
 	return slots
 }
 
-// usual is the time that the fastest live sealer takes.
-func (p *Pool) usual() (best time.Duration) {
+// usual is the time that the fastest live sealer takes, or guess if none has been timed.
+func (p *Pool) usual(guess time.Duration) (best time.Duration) {
 	for _, s := range p.live() {
 		if s.took > 0 && (best == 0 || s.took < best) {
 			best = s.took
 		}
 	}
-	return cmp.Or(best, firstGuess)
+	return cmp.Or(best, guess)
 }
 
 // expected takes a sealer that has not been timed lately to be as fast as the best, but for its distance.
@@ -140,7 +141,7 @@ func (s *sealer) expected(best time.Duration) time.Duration {
 
 // deal gives free slots to the waiters, each that of the sealer which should be done first.
 func (p *Pool) deal() {
-	live, best := p.live(), p.usual()
+	live, best := p.live(), p.usual(quickGuess)
 	wait := func(s *sealer) time.Duration { return time.Duration(s.running+1) * s.expected(best) }
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *waiter) bool {
 		var chosen *sealer
@@ -191,7 +192,7 @@ func (p *Pool) release(s *sealer, took time.Duration, succeeded bool) {
 	switch fresh := s.took == 0 || time.Since(s.timed) > forgetAfter; {
 	case succeeded && !fresh:
 		s.took, s.timed = s.took+(took-s.took)/4, time.Now()
-	case succeeded || took > s.expected(p.usual()):
+	case succeeded || took > s.expected(p.usual(firstGuess)):
 		s.took, s.timed = max(took, time.Millisecond), time.Now()
 	}
 	p.deal()
@@ -201,5 +202,5 @@ func (p *Pool) release(s *sealer, took time.Duration, succeeded bool) {
 func (p *Pool) patience() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return lateFactor*p.usual() + lateSlack
+	return lateFactor*p.usual(firstGuess) + lateSlack
 }

@@ -135,3 +135,17 @@ func TestTasksWaitForASealerAndTheOldestGoesFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestANewTermsFirstSealsStayInItsRegion(t *testing.T) {
+	const slots = 4
+	p := &Pool{RoundTrip: func(peer cluster.Peer) time.Duration {
+		return map[string]time.Duration{"far": 70 * time.Millisecond}[peer.Name]
+	}}
+	p.Hear(cluster.Peer{Name: "far"}, slots)
+	p.Hear(cluster.Peer{Name: "near"}, slots)
+	for i, want := range []string{"near", "near", "near", "near", "far"} {
+		if got := <-p.ask(time.Now(), nil, nil).got; got.Name != want {
+			t.Errorf("seal %d goes to the %s sealer", i, got.Name)
+		}
+	}
+}
