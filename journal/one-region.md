@@ -102,7 +102,7 @@ These are the runs of `make check-stalls`' second half at 62dfe9e9, and two more
 
 **Four of the thirty miss their limit.** Before the fault p99 was 1.1 to 1.8 s, and not the 1 s that the limits assume. The runs end 12 s after the fault, by when a failed link's service was not yet normal.
 
-One cause was found and mended first. A convoy's tasks take extra slots, so later convoys overtook the recovered batches, which had none, by up to 1.3 s. Those now ride in convoys too. A killed machine's p99.9 went from 5.4 and 5.6 s to 4.8, in single runs on four cores.
+One cause was found and mended first. A convoy's tasks take extra slots, so later convoys overtook the recovered batches, which had none, by up to 1.3 s. Those then rode in convoys too, and [are now not recovered at all](takeovers.md). A killed machine's p99.9 went from 5.4 and 5.6 s to 4.8, in single runs on four cores.
 
 ## What is left
 
