@@ -75,6 +75,9 @@ func TestChart(t *testing.T) {
 		{"ReplaceKeysUnderLoad", r.replaceKeys},
 		{"ProversFollowTheLoad", r.autoscale},
 		{"TheDashboardHasData", r.dashboard},
+		{"ReplaceARevokedNode", r.replaceRevoked},
+		{"AddASealer", r.addSealer},
+		{"IdleSealersStop", r.shedSealers},
 	} {
 		if !t.Run(chapter.name, chapter.test) {
 			t.Log(run(t, "kubectl get pods,hpa,pdb,events"))
@@ -294,4 +297,39 @@ func (r *release) dashboard(t *testing.T) {
 	for _, alert := range must(query(`max_over_time(ALERTS{alertstate="firing"}[1h])`)) {
 		t.Error("an alert fired:", alert.Metric)
 	}
+}
+
+// awaitSealers waits until so many sealers' pods are ready, and the scheduler has as many sealers.
+func (r *release) awaitSealers(t *testing.T, n int) {
+	t.Helper()
+	await(t, `[ "$(kubectl get statefulset sliceproof-sealer --output jsonpath='{.status.readyReplicas}/{.status.replicas}')" = %[1]d/%[1]d ]
+		sliceproof status --dir cluster --json | grep -Eq '"sealers": ?%[1]d\b'`, n)
+}
+
+// replaceRevoked gives a revoked sealer's pod to a new sealer.
+func (r *release) replaceRevoked(t *testing.T) {
+	finish := offer(t, "--rate 20 --duration 30s")
+	run(t, "%s", fromTheGuide("Replace a revoked node"))
+	finish()
+	r.awaitSealers(t, 2)
+}
+
+// addSealer raises a count, which must restart no pod.
+func (r *release) addSealer(t *testing.T) {
+	const pods = "kubectl get pods --selector app.kubernetes.io/component!=prover --output jsonpath='{.items[*].metadata.uid}'"
+	old := strings.Fields(run(t, pods))
+	run(t, `sliceproof sealer add --dir cluster --host sliceproof-sealer-3.sliceproof-sealer.%[1]s.svc --port 8440
+		deploy/secrets.sh cluster sliceproof %[1]s
+		helm upgrade sliceproof deploy/chart --reuse-values --set sealer.count=3 --wait --timeout 10m`, namespace)
+	r.awaitSealers(t, 3)
+	for _, uid := range old {
+		run(t, "%s | grep -q %s", pods, uid)
+	}
+}
+
+// shedSealers lets the real autoscaler act on the sealers' metric.
+func (r *release) shedSealers(t *testing.T) {
+	run(t, `helm upgrade sliceproof deploy/chart --reuse-values --wait --timeout 10m --set-json 'sealer.autoscaling={"enabled": true, "min": 1}'`)
+	r.awaitSealers(t, 1)
+	offer(t, "--rate 5 --count 10")()
 }

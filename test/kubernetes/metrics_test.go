@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
 	"time"
 )
@@ -45,7 +46,7 @@ func query(expression string) ([]sample, error) {
 }
 
 // startAdapter stands in for a metrics adapter: it serves Prometheus's series to the autoscaler, by
-// the query that the guide gives.
+// the queries that the guide gives.
 func startAdapter(t *testing.T) {
 	const group = "external.metrics.k8s.io/v1beta1"
 	mux := http.NewServeMux()
@@ -55,7 +56,11 @@ func startAdapter(t *testing.T) {
 			{"name": "metrics", "namespaced": true, "kind": "ExternalMetricValueList", "verbs": ["get"]}]}`, group)
 	})
 	mux.HandleFunc("GET /apis/"+group+"/namespaces/{namespace}/{metric}", func(w http.ResponseWriter, r *http.Request) {
-		samples, err := query(fmt.Sprintf("max(%s{namespace=%q})", r.PathValue("metric"), r.PathValue("namespace")))
+		expression := fmt.Sprintf("max(%s{namespace=%q})", r.PathValue("metric"), r.PathValue("namespace"))
+		if role, ok := strings.CutPrefix(r.FormValue("labelSelector"), "role="); ok {
+			expression = fmt.Sprintf("sum(%s{namespace=%q, role=%q})", r.PathValue("metric"), r.PathValue("namespace"), role)
+		}
+		samples, err := query(expression)
 		if len(samples) == 0 {
 			http.Error(w, fmt.Sprint("no sample: ", err), http.StatusNotFound)
 			return
