@@ -148,6 +148,7 @@ func (a *autoscaler) missing(t *testing.T) {
 	ended := start(t, a.Command(t.Context(), "load m.onnx --name m --dir cluster --rate 2 --duration 200s --burst 1"), &report)
 	missing := func() int { return e2e.Must(a.Admin.Status(t.Context())).ProversMissing }
 	e2e.Eventually(t, func() bool { return missing() > 0 })
+	time.Sleep(2 * time.Second) // the scheduler sets its metrics once a second
 	if said, _ := a.Command(t.Context(), "status --dir cluster").Output(); !bytes.Contains(said, []byte("bulk jobs may be late")) || a.highest("missing_provers") == 0 {
 		t.Errorf("the status or the metric is silent: %s", said)
 	}
