@@ -16,7 +16,7 @@ const oldestCommit = "72850567"
 func TestAnUpgradeFromTheOldestChartLosesNothing(t *testing.T) {
 	r := prepare(t)
 	run(t, `mv deploy new-deploy; mkdir old; git -C new-deploy/.. archive %s | tar -x -C old
-		GOFLAGS=-buildvcs=false make -C old --old-file wasm image; ln -s old/deploy deploy`, oldestCommit)
+		GOTOOLCHAIN=go1.26.8 GOFLAGS=-buildvcs=false make -C old --old-file wasm image; ln -s old/deploy deploy`, oldestCommit)
 	path := os.Getenv("PATH")
 	t.Setenv("PATH", must(os.Getwd())+"/old/bin:"+path)
 	r.install(t)
