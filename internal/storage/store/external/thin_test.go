@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // acceptIn accepts a request in a period, and returns its result.
@@ -76,6 +77,25 @@ func TestABodyThatWasNeverCommittedIsThinnedToo(t *testing.T) {
 	maintainUntil(t, s, func() bool { return !has("proof") && rows("drafts")+rows("tallies") == 0 })
 	if rows("usage") != 1 {
 		t.Error("the usage has expired too")
+	}
+}
+
+func TestABodyThatWasNeverCommittedIsThinnedAfterTheDatabaseIsLost(t *testing.T) {
+	knownbug.Expect(t, "HS4")
+	config, ctx := found(t, shared.Primary), t.Context()
+	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
+	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
+	must(s.Finish(ctx, f))
+	f.Seed[0]++
+	must(s.Finish(ctx, f))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	s = open(t, config)
+	must(s.GoOn(ctx))
+
+	must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, PlainIDs: true, Disposal: store.Disposal{Erased: []string{"insurer-01"}}}))
+	maintainUntil(t, s, func() bool { return must(s.Segment(ctx, 1)).Sections[0] == nil }) // drafts are thinned before segments
+	if bytes.Contains(must(objects.Get(ctx, blobs.BodyName(store.BodyHash(must(f.Body()))))), []byte("rows")) {
+		t.Error("the bucket still has the erased tenant's rows")
 	}
 }
 
