@@ -26,7 +26,8 @@ func TestAnUpgradeFromTheOldestChartLosesNothing(t *testing.T) {
 	const pods = "kubectl get pods --output jsonpath='{.items[*].metadata.uid}'"
 	old, before := strings.Fields(run(t, pods)), must(readSecrets())
 	offer(t, "--rate 20 --duration 10s")()
-	run(t, "rm deploy; mv new-deploy deploy\n%s", fromTheGuide("Upgrade"))
+	run(t, "rm deploy; mv new-deploy deploy") // before the guide is read, since that is found beside the chart
+	run(t, "%s", fromTheGuide("Upgrade"))
 	await(t, "! %s | grep -E '%s'", pods, strings.Join(old, "|"))
 	r.awaitProvers(t, 2)
 	offer(t, "--rate 20 --duration 10s")()
