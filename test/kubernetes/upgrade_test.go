@@ -3,10 +3,13 @@
 package kubernetes
 
 import (
+	"encoding/json"
 	"os"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/api"
 )
 
 // oldestCommit is release 0.2.0, the first whose chart has all the roles.
@@ -39,9 +42,12 @@ func TestAnUpgradeFromTheOldestChartLosesNothing(t *testing.T) {
 			t.Errorf("the Secret %s has changed", name)
 		}
 	}
+	// The migration has given the version a new commitment, and the log has results of both.
+	var status api.Status
+	check(t, json.Unmarshal([]byte(run(t, "sliceproof status --dir cluster --json")), &status))
 	run(t, `sliceproof submit claims.jsonl --name fraud --model %[1]s --out again --tenant insurer-01 --dir cluster
 		sliceproof extract again claim-0 --out again.receipt
 		cmp claim-0.receipt again.receipt
-		sliceproof audit --dir cluster --model %[1]s`, r.model)
+		sliceproof audit --dir cluster --model %[1]s --model %[2]s`, r.model, status.Models[0].Active)
 	r.replaceKeys(t)
 }
