@@ -35,6 +35,8 @@ type Forecast struct {
 	// Narrow says that the tasks before the stack are so short that they are mostly serial steps and messages. Two of them then
 	// share the cores of one usual task.
 	Narrow bool
+	// FillsMemory says that no prover has the memory for a stack beside the largest of the tasks. The caller of Meter.Forecast sets it.
+	FillsMemory bool
 	// rowShare is the fraction of the work that is for the rows.
 	rowShare float64
 	// lead is the time from its first task until it is ready for a stack, on an idle cluster. leadWork is the work of those tasks.

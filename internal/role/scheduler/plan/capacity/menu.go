@@ -75,12 +75,22 @@ func NewMenu(forecasts []Forecast, limits Limits) *Menu {
 	return m
 }
 
+// roomPrice is how many times dearer a row may become, so that a stack fits in memory beside its tasks.
+const roomPrice = 1.25
+
 // Short is the menu of work that is in no hurry. It leaves out the classes whose tasks would keep live work from a prover for long.
 func (m *Menu) Short() *Menu {
 	if m.short == nil {
 		limits := m.limits
 		limits.Stall = min(limits.Stall, limits.ShortStall)
 		m.short = NewMenu(m.forecasts, limits)
+		// A paused task keeps its memory. If that left no room for a stack, live batches would wait for the whole task.
+		roomy := slices.DeleteFunc(slices.Clone(m.forecasts), func(f Forecast) bool { return f.FillsMemory })
+		if 0 < len(roomy) && len(roomy) < len(m.forecasts) {
+			if smaller := NewMenu(roomy, limits); smaller.Bulk.Pool.Measured == m.short.Bulk.Pool.Measured && perRow(smaller.Bulk) <= roomPrice*perRow(m.short.Bulk) {
+				m.short = smaller
+			}
+		}
 	}
 	return m.short
 }

@@ -73,7 +73,11 @@ func (c *Catalog) Refresh() {
 				}
 			}
 			if len(able) > 0 {
-				v.Forecasts = append(v.Forecasts, c.meter.Forecast(class, &v.Rates, pools.of(fleet.Present(able)), 1+c.MaxProofs()/len(class.Nodes)))
+				able = fleet.Present(able)
+				f := c.meter.Forecast(class, &v.Rates, pools.of(able), 1+c.MaxProofs()/len(class.Nodes))
+				withStack := class.Memory + c.meter.LargestStack().Stack.Memory
+				f.FillsMemory = !slices.ContainsFunc(able, func(p *fleet.Prover) bool { return withStack <= p.SharedMemory() })
+				v.Forecasts = append(v.Forecasts, f)
 			}
 		}
 		v.Menu = capacity.NewMenu(v.Forecasts, capacity.Limits{
