@@ -62,5 +62,15 @@ On real machines one healthy prover of 24 got almost nothing but ends, of about 
 
 ## The lost zone beside bulk work
 
-That scene's live p99 was 4.8 s, against a limit of 4.5. It is now 3.9 s, but five other draws have 3.9 to 4.5, so it passes with little margin. The late calls are spread over the whole time on four provers.
-In the one that we traced, two stacks shared a prover for a second, while other provers had only bulk tasks.
+That scene's live p99 was 4.8 s, against a limit of 4.5, and other draws had 3.9 to 4.5. The loss was not the cause. A slice of the largest bulk class took all but 115 MB of its prover's memory.
+Small live slices fitted beside it, and a stack did not, so stacks waited up to 1.6 s for a bulk slice to end. Standard and bulk work now avoid such a class, unless the next is over a quarter dearer.
+Six draws then had a p99 of 3.2 to 3.6 s, and 2,410 to 2,640 bulk lines a second, against 2,560 to 2,750. A prover that runs several bulk tasks at once can still fill its memory with them.
+
+## What is left
+
+With the changes to admission, and before the one to memory, none of 361 worlds with classes from 52,000 failed, nor any of 317 without classes from 31,000. Nothing was changed because of those runs.
+At the earlier rate about four of the 361 would have failed. The whole of `make check-worlds` was not run here.
+
+Worlds 31349 and 31995 are marked, as failing by chance: each change to the planner redraws them. In 31995 the planner prices the calm at three quarters of the capacity, so every tenant has half of the blame, and 6 standard requests of 20,011 were refused.
+
+The marked tests of C10, KN21, KN28, P8 and K9 all still fail on the new timers. KN21's cluster refuses 16% of its load a minute after the slow spell, KN28's has 4,108 live requests refused, and 8 of P8's first 60 seeds are over 1%.

@@ -99,3 +99,5 @@ It was undone. `make check-worlds` takes about seven core-hours, and was not run
 **Marked in the long check.** `make check-worlds` expects those four to fail, by name, and every other world to pass. We traced two of them again, and changed nothing.
 In 31700 five versions each keep a live and a standard batch open. Their fixed costs are a backlog of 15 s under a deadline of 40, while the provers are a third idle, and standard work is refused at about that depth.
 In 31586 live batches take 60% of the only prover, so standard work is refused for a moment whenever one of its batches of 10 s closes. Each cure that we could see is a new margin, which only these seeds would justify.
+
+**Before 0.3.0.** Thirteen worlds failed. [Their causes](../long-worlds.md) were traced, and worlds 31349 and 31995 are now marked beside 31603.
