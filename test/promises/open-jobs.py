@@ -79,6 +79,8 @@ def lose_zones(loop: asyncio.AbstractEventLoop) -> None:
         for name in names:
             cluster.start(name)
         recover()
+        # External storage is redundant at once, and the command rightly exits 3 if a node is still starting.
+        check(101, cluster.until(lambda s: all(node["up"] for node in s["nodes"])), "the zone's nodes don't return")
         command(103, "keys", "replace", "master-key")
         cluster.note("cut off", zone)
         heal = cluster.cut(names, list(cluster.address))
