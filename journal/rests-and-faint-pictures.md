@@ -28,7 +28,7 @@ So the error was that thirty roundings add up in the token with massive values, 
 | That, with a typical gain of 8 in place of 1.5 | 0.49% | No gain |
 | An exact stream, and exact updates and gated layers | 0.31% | Not built. A curve has one unit for all rows, and several curves would each need a fit |
 
-A bias was still dropped beside a stream 1,500 times its size. No real model here showed that, but the test's small one was off by 11.5%. Biases now take the updates' path.
+A bias was still dropped beside a stream some thousands of times its size. No real model here showed that, but the test's small one was off by 11.5%. Biases now take the updates' path.
 
 | | Before | After |
 |---|---|---|
@@ -67,7 +67,7 @@ Each run is `bench --bulk 1 --provers 1` with one job of notes of 16 to 512 toke
 
 **Both aims are missed by a factor of two.** The other nine nodes took half a core whatever the load, so their share would be small beside more provers. BERT-base's job was too short to fill its batches of the longest classes.
 
-The prover's profile is flat. Lookups take about a third, hashing 16%, products 8%, and the first forward pass 4%. Attention's scores are half of all values in this mix.
+The prover's profile is flat. Lookups take about a third, hashing 16%, products 8%, and the first forward pass 4%. Attention's scores are about half of all values in this mix, by counting.
 
 | Tried | Gain | Verdict |
 |---|---|---|
