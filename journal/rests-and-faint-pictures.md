@@ -1,6 +1,6 @@
 # SmolLM2's stream, DINOv2's faint pictures, and a token's cost on Zen 5
 
-All figures are from four cores of a busy Zen 5, and are single runs unless they say otherwise.
+The figures are single runs on four cores of a busy Zen 5, unless they say otherwise.
 
 ## SmolLM2 was refused at 1.20%
 
@@ -75,3 +75,17 @@ The prover's profile is flat. Lookups take about a third, hashing 16%, products 
 | Larger batches in the class of 512, which [again](lengths.md#measured) had one row each | At most 3% of the job | Not built. One row in 2 slices takes 5.9 core-seconds with its seal, and each of four rows in 8 slices 4.6. The planner's forecasts were 4.3 and 4.7, so it was little wrong |
 
 Halving the cost needs fewer scores or a cheaper lookup, and the lookups are in the frozen format. What is left within the format is about 5% from [two softmaxes](cheaper-tokens.md#what-was-not-built), and 4% from running the model once.
+
+## Live notes, again
+
+`bench --scene notes --duration 45s` ran twice on one cluster at fd84e4f6, on 32 threads of Zen 3. The threads waited for their host for a quarter as long as they ran. No result was lost or wrong.
+
+| | First run | Second | Aim |
+|---|---|---|---|
+| Live notes: median and p99 | 20 and **37 s** | 16 and **29 s** | p99 of 10 s |
+| Refused: of 121 live notes, and of 130 in files | 25 and 80 | 13 and 80 | None |
+| In-line calls: p99 | 2.1 s | 2.0 s | 1 s |
+| Positions proved for each token of a live note | 1.51 | 1.61 | 1.5 |
+
+So [the one run of 12.6 s](cheaper-tokens.md#measured) was not repeated, and the host's noise can't be told from the code's changes. The provers used only 13 to 15 of their 30 threads.
+That was so before, when an in-line task paused a note's task on all of its prover's threads. Pausing only as many threads as the in-line task needs is the next thing to try.
