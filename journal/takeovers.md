@@ -4,11 +4,11 @@
 
 A lost scheduler still took up to 5.9 s, against a limit of 5, and [the slow runs had not been traced](one-region.md#what-is-left). On real machines at the peak, a region's power cut gave a p99.9 of 10.8 s and refused 1.2% of the calls.
 
-We joined each request's spans with the nodes' logs. Unless a figure says otherwise, it is from a Zen 3 whose host held its threads back for a tenth of the time, with six stores and regions 30, 50 and 70 ms apart.
+We joined each request's spans with the nodes' logs. Unless a figure says otherwise, it is from a Zen 3 whose host held its threads back for about a seventh of the time, with six stores and regions 30, 50 and 70 ms apart.
 
 ## The floor
 
-These are seconds for a region's power cut, from two runs of `region-lost` at 300 calls a second, before any change. The two regions that are left are 70 ms apart.
+These are seconds for a region's power cut, from two runs of `region-lost` at 300 calls a second: one before any change, and one with the second change. The two regions that are left are 70 ms apart.
 
 | Step | Floor | Measured | What the floor is |
 |---|---|---|---|
@@ -60,7 +60,7 @@ These are p99.9 in seconds, in one run each, with the second and third changes. 
 | A region cut off; one link, on 32 threads | 3.8; 2.9 | | 10 |
 
 The miss had no leader until 1.3 s after the last follower's suspicion, which led us to the split votes. Service was normal 1.8 s after the cut, and 12.8 s after the link's failure.
-**On five of those threads, before any change, all ten faults but two missed their limits** in at least one run, at up to 7.7 s.
+**On five of those threads, before any change, nine of the ten faults missed their limits** in at least one run, at up to 7.7 s.
 
 **The hour of noise** ran whole at 8c93d64a, on two cores of a Zen 5, with three stores and up to 11 spinning processes and 4 writers. No leader or prover was suspected, and there was no election.
 Its disk was a file system on a file in memory, where the writers raised an fsync from 1 ms to 14, and to 180 at worst. The detector has not changed since.
