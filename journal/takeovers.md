@@ -48,7 +48,19 @@ A term also reads the provers' speeds beside its listing, and a client that has 
 
 ## The drills
 
-These are p99.9 in seconds, in one run each, with the second and third changes. The small drills had eight threads each, and four ran at once. Nothing was refused, failed or lost.
+`make check-stalls` ran once with all four changes, on five cores of a Zen 5 whose other cores were crowded. **Every fault met its limit**, and nothing was refused, failed or lost. These are p99.9 in seconds.
+
+| Lost | Three regions, six stores | One site, three stores | Limit |
+|---|---|---|---|
+| Scheduler killed; frozen | 3.7; 3.3 | 1.4; 1.6 | 5 |
+| Leader killed; frozen | 2.8; 2.5 | 1.4; 1.3 | 5 |
+| A machine with both killed; frozen | 4.4; 3.9 | 2.2; 1.8 | 5 |
+| Prover killed; frozen | 2.3; 1.7 | 1.2; 1.4 | 3 |
+| Sealer frozen; gateway frozen | 1.7; 2.4 | 1.4; 1.1 | 3 |
+
+Between regions p99 was 1.0 to 1.4 s before the fault. After the killed prover and the frozen gateway it was not back within 1.5 times that by the run's end, 12 s later. A lone call makes 4.1 round trips with six stores, as with three.
+
+On the Zen 3, these are p99.9 in seconds, in one run each, with the second and third changes. The small drills had eight threads each, and four ran at once. Nothing was refused, failed or lost.
 
 | Lost | Six stores | Three stores | Limit |
 |---|---|---|---|
@@ -70,9 +82,15 @@ Its disk was a file system on a file in memory, where the writers raised an fsyn
 With no fault, at 300 calls a second, p99 was 0.95 s with six and 1.13 with three, in one run each. Recording took 75 and 87 ms, and storing 85 and 81. The two runs elected different regions, which counts for more than the number of stores.
 So we found nothing to remove. Six wait for the slowest of four disks where three wait for two, which is the 10 ms [that were measured before](even-clusters.md#the-price). 20 KB crossed between regions for each result with six, and 17.5 with three.
 
+## At the peak, on real machines
+
+**The limit of 10 s is still missed there.** With the first three changes, on Zen 4 machines, p99.9 was 14 s. The stores had a leader after 0.8 s, the scheduler was elected after 2.7, and its listing of 73,000 open requests took 4.6 s more.
+Meanwhile the scheduler's host took 40% and then 63% of its processors, and the system up to 19%, where the program itself had 2%. That fits an idle machine which touches fresh memory, and a listing copies each input about four times. The stores were mostly idle.
+
 ## What is left
 
 - Raft's heartbeats and reads share one stream with its entries. At the real peak a follower found the new leader silent, 0.7 s after its election. A second stream would let a read pass the backlog, but a follower that is being probed would then be sent its entries again at each heartbeat.
-- A new term lists every open request, with its input, before it proves any. That took 1.2 s for 26,000. It could list the live requests first, or a standby could follow them all the time.
-- The provers of the other regions have never proved the in-line classes, and half of the backlog's tasks go abroad.
+- A new term lists every open request, with its input, before it proves any. That took 1.2 s for 26,000, and 4.6 for 73,000. It could list the live requests first, or a standby could follow them all the time.
+- Once the stores take over 0.25 s to answer, a gateway keeps only two groups of 256 requests in flight. Two gateways then accept at most 4,100 a second, which is less than a peak's lone requests. That may be why calls were refused, and was not measured.
+- A new term's first tasks take 0.2 to 0.5 s longer than usual. Its provers may never have proved the in-line classes, and some tasks go abroad.
 - A scheduler that is killed refuses connections at once, and its standby still waits for the detector's limit.
