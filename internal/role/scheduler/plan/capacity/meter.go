@@ -125,7 +125,9 @@ type Speed struct {
 	Session uint64 `json:"session,omitempty"`
 	Cores   int    `json:"cores,omitempty"`
 
-	timed time.Time
+	// timed is when any of its tasks was last timed. tried leaves out the brief tasks, of which only the late ones are timed. Some tasks of
+	// every prover stall, so those would keep a wrong speed from ever going stale.
+	timed, tried time.Time
 	// sustained is the speed averaged over the last seconds, or 0 if there is no average yet.
 	sustained float64
 	// overtaken says that its last attempt lost to a copy.
@@ -163,7 +165,7 @@ func NewMeter(now time.Time, record Record, sizes shape.StackSizes) *Meter {
 	}
 	m.record.Provers = map[string]Speed{}
 	for name, s := range record.Provers {
-		s.timed = now
+		s.timed, s.tried = now, now
 		m.record.Provers[name] = s
 	}
 	return m
@@ -221,7 +223,7 @@ func (m *Meter) Refresh(now time.Time, live []Prover) {
 // timed for long, while others were, is taken to be as fast as any, so that it gets tasks and is timed.
 func (m *Meter) Speed(name string) float64 {
 	s, ok := m.record.Provers[name]
-	if !ok || m.timed.Sub(s.timed) > staleAfter {
+	if !ok || m.timed.Sub(s.tried) > staleAfter {
 		s.Log = m.best
 	}
 	return m.speed(s)
@@ -265,7 +267,7 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	if work <= 0 || t.Service <= 0 || m.isAllMessages(t, work) {
 		return
 	}
-	s := m.age(t)
+	s := m.age(t, work)
 	s.overtaken = false
 	fixed := rates[t.Kind].Fixed * t.Load.Fixed / work
 	powers := []power{
@@ -302,8 +304,11 @@ const slowMessages = 0.05
 // such tasks, so no longer task would ever correct that. A prover's first timing counts all the same, or the prover would have no speed.
 func (m *Meter) isAllMessages(t Timing, work float64) bool {
 	_, timedBefore := m.record.Provers[t.Prover]
-	atBest := work / m.speed(Speed{Factor: Factor{Log: m.best}})
-	return timedBefore && atBest < messageTime && t.Service < slowMessages
+	return timedBefore && m.isBrief(work) && t.Service < slowMessages
+}
+
+func (m *Meter) isBrief(work float64) bool {
+	return work/m.speed(Speed{Factor: Factor{Log: m.best}}) < messageTime
 }
 
 // Overtaken learns from an attempt that lost to its copy. Its prover is at least as slow as that shows,
@@ -311,8 +316,9 @@ func (m *Meter) isAllMessages(t Timing, work float64) bool {
 // whose speed is known.
 func (m *Meter) Overtaken(costs Costs, t Timing) {
 	rates := m.costsOf(&costs, t.Kind).Rates()
-	s := m.age(t)
-	expected := rates.Work(t.Kind, t.Load) / m.speed(s)
+	work := rates.Work(t.Kind, t.Load)
+	s := m.age(t, work)
+	expected := work / m.speed(s)
 	if t.Service > expected && (s.overtaken || s.Variance > taskNoise) {
 		correct(t.Service, expected, power{&s.Factor, -1, proverDrift})
 	}
@@ -321,7 +327,7 @@ func (m *Meter) Overtaken(costs Costs, t Timing) {
 }
 
 // age returns a prover's speed, having allowed for the time since it and the fleet were last timed.
-func (m *Meter) age(t Timing) Speed {
+func (m *Meter) age(t Timing, work float64) Speed {
 	grow := func(f *Factor, timed *time.Time) {
 		f.Variance = min(f.Variance+idleDrift*max(0, t.Started.Sub(*timed).Seconds()), unknownProver)
 		*timed = t.Ended
@@ -331,6 +337,9 @@ func (m *Meter) age(t Timing) Speed {
 		s.Factor = Factor{m.best, unknownProver}
 	}
 	s.Session = t.Session
+	if !ok || !m.isBrief(work) {
+		s.tried = t.Ended
+	}
 	grow(&s.Factor, &s.timed)
 	grow(&m.record.Fleet, &m.timed)
 	return s

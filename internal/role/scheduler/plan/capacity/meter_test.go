@@ -60,6 +60,8 @@ func TestAProverThatGetsOnlySuchTasksIsTriedAgain(t *testing.T) {
 	for end := p.now.Add(staleAfter + time.Second); p.now.Before(end); {
 		p.slice("first", 0.3)
 		p.finish("second", shape.Ends, 0.001, 0.005)
+		// Some of those tasks stall.
+		p.Overtaken(p.costs, Timing{Prover: "second", Kind: shape.Ends, Load: shape.Load{Fixed: 0.001}, Started: p.now, Ended: p.now, Service: 0.1})
 	}
 	if p.secondSeemsSlow() {
 		t.Error("the speeds are", p.Speed("first"), p.Speed("second"))
