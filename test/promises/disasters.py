@@ -75,6 +75,7 @@ class Use:
     gone: float = math.inf
     answers: tuple[str, ...] = ()  # the hashes of its outcome, and of its receipt or results
     earlier: "Use | None" = None  # which has expired
+    is_being_read: bool = False
 
     def put(self, body: bytes) -> Awaitable[Any]:
         return clients.insist(lambda: clients.call("PUT", self.path + "?model=fraud" * ("/jobs/" in self.path), self.tenant, body), 300, UNKNOWN)
@@ -150,7 +151,13 @@ async def revisit() -> None:
     use = rng.choice(list(uses.values()) or [None])
     if use is None or use.tenant not in clients.tenants or use.answered == math.inf:
         return
-    await read(use, 5)
+    if use.is_being_read:  # or this call could spend the ID anew, and the other would take the new outcome for the old
+        return
+    use.is_being_read = True
+    try:
+        await read(use, 5)
+    finally:
+        use.is_being_read = False
     if use.gone < math.inf and uses[use.path] is use:
         acts["ID used again"] += 1
         await send(dataclasses.replace(new_use(use.tenant, use.path), earlier=use))
