@@ -51,7 +51,7 @@ So the search was right. The only mark that caught the picture, for flat rows of
 | Option | Verdict |
 |---|---|
 | Hold an embedding to its RMS error in the search | Not built. It would loosen the bound |
-| **Mark a picture whose every channel spans only a few codes** | Chosen. It is written only if the search finds a miss. DINOv2 then takes the first precision that it tries, and none of 64 photographs and scans was marked |
+| **Mark a picture whose every channel spans only a few codes** | Chosen. It is written only if the search finds a miss. DINOv2 then takes the first precision that it tries, and none of 512 photographs and scans was marked |
 
 The mark covers what the search found. A picture that is faint only in a part is not marked.
 
