@@ -103,3 +103,32 @@ func TestBadVaryingPorts(t *testing.T) {
 		}
 	}
 }
+
+func TestBadVaryingCards(t *testing.T) {
+	check := func(change func(*Card)) error {
+		card := newExample().Card
+		card.Inputs = []Port{{Name: "tokens", Datatype: "FP32", Shape: []int{Varying}, Scale: 1, Lengths: []int{4, 8}}}
+		card.Classes = card.Classes[:1]
+		card.Classes[0].Length, card.Classes[0].Slices = 8, 1
+		change(card)
+		return card.check()
+	}
+	if err := check(func(*Card) {}); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		change func(*Card)
+		want   string
+	}{
+		"format 1":                      {func(c *Card) { c.Format, c.Protocol = 1, 0 }, `format 1 have no "lengths"`},
+		"a class with no length":        {func(c *Card) { c.Classes[0].Length = 0 }, "bad class of length"},
+		"a length that no input lists":  {func(c *Card) { c.Classes[0].Length = 6 }, "bad class of length"},
+		"a length, and no input varies": {func(c *Card) { c.Inputs[0].Shape, c.Inputs[0].Lengths = []int{8}, nil }, "bad class of length"},
+		"no slices":                     {func(c *Card) { c.Classes[0].Slices = 0 }, "bad class of length"},
+		"the cut of another length":     {func(c *Card) { c.Classes[0].Slices = cutsPerLength + 1 }, "bad class of length"},
+	} {
+		if err := check(c.change); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: %v; want %q", name, err, c.want)
+		}
+	}
+}
