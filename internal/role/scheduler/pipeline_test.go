@@ -28,16 +28,24 @@ func TestPipelinedBatchesAreRightAndALiarAmongTheLegsIsFound(t *testing.T) {
 	r.startProver("prover-1", "")
 	r.startProver("prover-2", "")
 	r.within = 10 * time.Second
+	// A batch that has no time to spare is never pipelined, and under the race detector one takes longer than that.
+	score := func() {
+		began := time.Now()
+		r.results(r.acceptFor("sums", 16, began))
+		if took := time.Since(began); took > r.within {
+			r.within = 3 * took
+		}
+	}
 	fromWitness := regexp.MustCompile(`(?m)kept_witnesses_total [1-9]`)
 	r.eventually("each prover has proved a slice from its leg's witness", func() bool {
-		r.results(r.acceptFor("sums", 16, time.Now()))
+		score()
 		return fromWitness.MatchString(r.scrape("prover-1")) && fromWitness.MatchString(r.scrape("prover-2"))
 	})
 
 	r.stop("prover-1")
 	r.startProver("prover-1", "lie=1")
 	r.eventually("the liar is found out", func() bool {
-		r.results(r.acceptFor("sums", 16, time.Now()))
+		score()
 		return r.log.count("prover cheated", "prover=prover-1") > 0
 	})
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
