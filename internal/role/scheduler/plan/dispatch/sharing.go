@@ -69,12 +69,19 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 		}
 	}
 	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
-	if t.Kind != shape.Stack && !isLargeMember(t.Batch) && !r.outranksSome(t.Batch) {
+	goesByTimeLeft := t.Kind == shape.Stack || isLargeMember(t.Batch) || r.outranksSome(t.Batch)
+	// A live slice that could have a prover to itself must tell another batch's slice from a short task.
+	goesByLength := t.Kind == shape.Slice && r.urgency(t.Batch) == live && t.Batch.Slices < len(r.eligible)
+	if !goesByTimeLeft && !goesByLength {
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone
 	for _, job := range c.Jobs() {
 		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
+		if !goesByTimeLeft {
+			seconds += min(alone, max(expected, served))
+			continue
+		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
 		// A large member's task yields only to the in-line task beside it, and goes on as soon as that has ended.
 		yields := job.Yields && !r.isOfLargeMember(job)
