@@ -28,7 +28,7 @@ The simulator shows the same on provers that are 0.4 as quick as a Zen 5. These 
 | Judge whether a class keeps up by the sum of the provers' speeds (two bursts) | 6.1; 6.7 | It still waits beside idle provers |
 | Never grow for throughput (two bursts) | 4.7; 5.3 | On real provers that had fallen behind, it closed 256 rows every 0.3 s, and fell further behind |
 | **Grow only while the provers have a batch's worth of other work** | 5.3; 6.0 | Taken |
-| That, and **a task counts by its length** | 4.8; 6.8 | Taken, for batches with fewer slices than there are provers |
+| That, and **a task counts by its length** | 4.8; 6.8 | Taken, but only in placing a live slice of a batch with fewer slices than there are provers |
 | Those, and locality yields to an idle prover (70434c93) | 4.7; 5.6 | Left out, see below |
 | Those three, and an overflowed batch hurries its stack (6e362e46) | 4.7; 5.6 | No gain |
 | Forgiving the pacer while half of the provers are idle | No change | The pacer held nothing back |
@@ -38,6 +38,8 @@ The simulator shows the same on provers that are 0.4 as quick as a Zen 5. These 
 | Before, on a quiet host | 60 | 9.31 | 26.6 |
 | Never growing, with the three other rules, on a busy host | 60; 25 | 5.38; 3.66 | 31.4; 30.8 |
 | The rule that was taken, with the three other rules | 25 | **3.65** | 26.6 |
+
+The rules as they were finally narrowed were not timed here.
 
 ## The 60M model in line
 
@@ -54,7 +56,7 @@ Pausing any task counted as cheap, so in-line tasks went where the 60M model's s
 | **Both** | 1 | **2.09** | 1.04 |
 
 **So the target of 2 s is still missed, and the runs vary as much as the rules do.** The run of 3.74 s was not traced. Damping showed no gain, and would mislead on provers of different speeds.
-All of these builds also had the rule of locality, which was left out afterwards.
+All of these builds also had the rule of locality, which was left out afterwards, and counted by length for every task.
 
 With speeds damped, in-line calls alone had a p99 of 0.95 s at 21.6 core-ms, and 0.94 s at 6.0 for 2,400 a second. Beside files, bulk work and a rollout they had 0.96 s, so the earlier 1.10 s was probably its crowded host's.
 
@@ -70,6 +72,8 @@ Several tests judge one seed's p99, which rests on one or two stalls. Any change
 - Two tests of a cheap version beside a flood failed for most seeds, before and after. One had a real cause: a flood's first second does not overflow, so it raised the mean rate, and the other versions seemed quiet for 6 s.
   The mean now leaves out a version whose requests overflow. Over six seeds p99 was 5.3 to 6.8 s, and is 3.7 to 3.8.
 - With the rule of locality, the autoscaler's test had a p99 of 5.1 s against its 5, and in-line calls beside a flood 1.175 s against 1.15. We left that rule out, and changed neither test. Its gain was small, but those two failures may have been chance.
+- Counting by length for every kind of task had a light tenant refused in world 2697. Counting so for standard slices made the autoscaler's surge pay for 107 cores, against 100. Neither was traced.
+  With no counting by length, the new test of a first burst has a median p99 of 5.2 s, and with it 4.8.
 - The known bug KN36 now shows in 4 seeds of 45, and in none of the first 16. Its test tries up to 64.
 
 A whole cluster's cold start was not looked at again.
