@@ -16,6 +16,9 @@ import (
 const (
 	// A throughput is believed if it is shown by at least minTasks tasks.
 	minTasks = 3
+	// Convoys finish some fifty small tasks a second, while a large task takes seconds. A large task counts towards a throughput only
+	// if it is among the keptTasks that started last, so those must cover many seconds.
+	keptTasks = 1024
 	// A shortfall is averaged over shortfallOver while work is backed up, and otherwise fades over shortfallFades.
 	shortfallOver  = 15 * time.Second
 	shortfallFades = time.Minute
@@ -41,7 +44,7 @@ type doneTask struct {
 func (m *Meter) recordDone(started, ended time.Time, work float64) {
 	i, _ := slices.BinarySearchFunc(m.done, started, func(d doneTask, t time.Time) int { return d.at.Compare(t) })
 	m.done = slices.Insert(m.done, i, doneTask{started, work})
-	m.done = m.done[max(0, len(m.done)-max(128, 4*len(m.live))):]
+	m.done = m.done[max(0, len(m.done)-max(keptTasks, 4*len(m.live))):]
 	var sum, shown float64
 	for i, d := range slices.Backward(m.done) {
 		sum += d.work
