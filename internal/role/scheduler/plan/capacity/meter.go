@@ -249,6 +249,8 @@ type Timing struct {
 	Service float64
 	// Trial says that the task is done to measure its version.
 	Trial bool
+	// InConvoy says that the task's batch closed with a convoy.
+	InConvoy bool
 }
 
 // A power is a factor, raised to its exponent in one task's time.
@@ -291,7 +293,7 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	if t.Kind == shape.Run {
 		t.Load.Fixed = 0 // messages take no cores, so many at once show nothing of the fleet's capacity
 	}
-	m.recordDone(t.Started, t.Ended, rates.Work(t.Kind, t.Load))
+	m.recordDone(t, rates.Work(t.Kind, t.Load))
 }
 
 // A task that should take under messageTime, and is answered within slowMessages, says nothing of any speed.

@@ -16,6 +16,9 @@ import (
 const (
 	// A throughput is believed if it is shown by at least minTasks tasks.
 	minTasks = 3
+	// A large task takes seconds, and counts towards a throughput only if it is among the tasks that are kept: the last to have started.
+	// Convoys finish some fifty small tasks a second, so convoyTasksPerPlace of those take the place of one other task.
+	convoyTasksPerPlace = 8
 	// A shortfall is averaged over shortfallOver while work is backed up, and otherwise fades over shortfallFades.
 	shortfallOver  = 15 * time.Second
 	shortfallFades = time.Minute
@@ -32,20 +35,27 @@ type throughput struct {
 }
 
 type doneTask struct {
-	at   time.Time
-	work float64
+	at           time.Time
+	work, places float64
 }
 
 // recordDone looks for a throughput above the fleet's capacity. The tasks that both started and
 // finished within any period show that the fleet can do at least their work in that time.
-func (m *Meter) recordDone(started, ended time.Time, work float64) {
-	i, _ := slices.BinarySearchFunc(m.done, started, func(d doneTask, t time.Time) int { return d.at.Compare(t) })
-	m.done = slices.Insert(m.done, i, doneTask{started, work})
-	m.done = m.done[max(0, len(m.done)-max(128, 4*len(m.live))):]
-	var sum, shown float64
+func (m *Meter) recordDone(t Timing, work float64) {
+	task := doneTask{t.Started, work, 1}
+	if t.InConvoy {
+		task.places /= convoyTasksPerPlace
+	}
+	i, _ := slices.BinarySearchFunc(m.done, t.Started, func(d doneTask, t time.Time) int { return d.at.Compare(t) })
+	m.done = slices.Insert(m.done, i, task)
+	var sum, shown, places float64
 	for i, d := range slices.Backward(m.done) {
+		if places += d.places; places > float64(max(128, 4*len(m.live))) {
+			m.done = m.done[i+1:]
+			break
+		}
 		sum += d.work
-		if seconds := ended.Sub(d.at).Seconds(); len(m.done)-i >= minTasks && seconds > 0 {
+		if seconds := t.Ended.Sub(d.at).Seconds(); len(m.done)-i >= minTasks && seconds > 0 {
 			shown = max(shown, sum/seconds)
 		}
 	}

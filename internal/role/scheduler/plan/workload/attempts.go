@@ -273,5 +273,6 @@ func (a *Attempt) Timing(ended time.Time) capacity.Timing {
 	return capacity.Timing{
 		Prover: a.Prover.Name, Session: a.Prover.Session, Kind: a.Task.Kind, Load: a.load, Hashing: hashing,
 		Started: a.Started, Ended: ended, Service: a.Job.Service(ended), Trial: a.Task.Batch.ofCosts,
+		InConvoy: a.Task.Batch.Convoy != nil,
 	}
 }
