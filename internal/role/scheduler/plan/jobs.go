@@ -38,7 +38,9 @@ func (p *Planner) SetJob(now time.Time, job queue.Job) {
 	p.clock.Advance(now)
 	p.catalog.Version(job.Model)
 	job.Expires = p.expiry(job.Class, job.Expires)
-	p.requests.SetJob(job)
+	if isNew := p.requests.SetJob(job); isNew {
+		p.demand.AcceptedJob(job)
+	}
 }
 
 // Fed answers the command Feed. The lines that could be loaded have just been given to Accept.

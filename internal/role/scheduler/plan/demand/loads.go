@@ -83,7 +83,7 @@ func (d *Demand) urgentLoad(convoysFill float64) load {
 			if s.class == service.Live && d.catalog.ManyQuiet {
 				wait = d.catalog.Wait(v, wait)
 			}
-			rate := s.total() / max(window, s.wait).Seconds()
+			rate := s.comingRate(d.clock.Now)
 			// Any other batch fills for half of its first request's wait, and is proved in the other half.
 			half, fill := wait.Seconds()/2, wait.Seconds()/2
 			inConvoy := s.class == service.Live && wait <= service.InLineWait

@@ -35,6 +35,28 @@ type stream struct {
 	counter
 }
 
+// span is the time over which a stream's requests are counted.
+func (s *stream) span() time.Duration { return max(window, s.wait) }
+
+// A rate is sustained if riseSeconds of the last riseWindow seconds have reached it. So neither a few jobs nor a short burst buy a prover.
+const riseSeconds, riseWindow = 6, 9
+
+// comingRate is the requests a second that a prover should be ordered for now. Suppose that the traffic grows tenfold in a minute.
+// Its mean over the span is then twenty seconds old, and a prover comes later still, so work would be refused throughout the rise.
+// A rate that has risen above its mean is therefore taken to rise by as much again.
+func (s *stream) comingRate(now time.Time) float64 {
+	var latest [riseWindow]float64
+	for _, second := range s.counter {
+		// The second that is still being counted is left out.
+		if age := now.Add(s.span()).Sub(second.until) / time.Second; age >= 1 && age <= riseWindow {
+			latest[age-1] += float64(second.requests)
+		}
+	}
+	slices.Sort(latest[:])
+	mean, sustained := s.total()/s.span().Seconds(), latest[riseWindow-riseSeconds]
+	return max(mean, sustained+(sustained-mean))
+}
+
 type refusedJob struct {
 	provers float64
 	until   time.Time
@@ -84,23 +106,36 @@ func (d *Demand) standardWait() time.Duration {
 	return max(d.clock.Target, clock.Duration(d.clock.Mark(clock.StandardMark)))
 }
 
-// Accepted counts a request. Bulk work is not counted as it comes, but by what is left of it.
+// Accepted counts a request, unless it is a job's line.
 func (d *Demand) Accepted(r queue.Request) {
-	if r.Class == service.Bulk {
+	if r.Job == "" {
+		d.count(r.Model, r.Class, r.Due.Sub(r.Accepted), 1)
+	}
+}
+
+// AcceptedJob counts all of a job's lines at once. They are loaded as fast as the provers take them, which is not the client's rate.
+func (d *Demand) AcceptedJob(j queue.Job) {
+	d.count(j.Model, j.Class, j.Due.Sub(j.Accepted), j.Unloaded)
+}
+
+// count passes over bulk work, which is not counted as it comes, but by what is left of it.
+func (d *Demand) count(model shape.Digest, class service.Class, within time.Duration, requests int) {
+	if class == service.Bulk || requests == 0 {
 		return
 	}
 	wait := d.standardWait()
-	if asked := r.Due.Sub(r.Accepted).Round(waitStep); r.Class == service.Live && asked > 0 {
+	if asked := within.Round(waitStep); class == service.Live && asked > 0 {
 		wait = min(wait, asked)
-	} else if r.Class == service.Live {
+	} else if class == service.Live {
 		wait = d.clock.Target
 	}
-	streams := d.accepted[r.Model]
-	i := slices.IndexFunc(streams, func(s *stream) bool { return s.class == r.Class && s.wait == wait })
+	streams := d.accepted[model]
+	i := slices.IndexFunc(streams, func(s *stream) bool { return s.class == class && s.wait == wait })
 	if i < 0 {
-		i, d.accepted[r.Model] = len(streams), append(streams, &stream{class: r.Class, wait: wait})
+		i, d.accepted[model] = len(streams), append(streams, &stream{class: class, wait: wait})
 	}
-	d.accepted[r.Model][i].add(1, d.clock.Now.Add(max(window, wait)))
+	s := d.accepted[model][i]
+	s.add(requests, d.clock.Now.Add(s.span()))
 }
 
 // waitStep keeps the streams few.

@@ -111,11 +111,11 @@ func (t *Table) BulkDueBy(by time.Time) bool {
 	return i >= 0 && !t.jobs.list[i].Due.After(by)
 }
 
-// SetJob adds a job, or takes the news of it.
-func (t *Table) SetJob(job Job) {
+// SetJob adds a job, or takes the news of it. A job that was only reserved counts as new.
+func (t *Table) SetJob(job Job) (isNew bool) {
 	t.Release(job.Key)
 	j := t.jobs.byKey[job.Key]
-	if j == nil {
+	if isNew = j == nil; isNew {
 		j = &OpenJob{Job: job, Lane: Bulk, queue: t.Queue(job.Model)}
 		if j.Unloaded = 0; job.Class != service.Bulk {
 			j.Lane, j.Place = t.shares.place(job.Class, t.shares.tenants[job.Key.Tenant].work+j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
@@ -128,6 +128,7 @@ func (t *Table) SetJob(job Job) {
 	}
 	t.jobs.addUnloaded(j, job.Unloaded-j.Unloaded)
 	j.Cancelled, j.failing = job.Cancelled, j.failing || job.Cancelled
+	return isNew
 }
 
 func (s *jobs) addUnloaded(j *OpenJob, lines int) {
