@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -144,7 +143,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		return err
 	}
 	publishing := time.Since(began)
-	card, err := admin.Card(ctx, slices.Collect(maps.Keys(models[0].Versions))[0])
+	card, err := admin.Card(ctx, shelf.firstOf(models[0]))
 	if err != nil {
 		return clientError(err)
 	}

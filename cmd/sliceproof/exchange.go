@@ -96,6 +96,16 @@ func (s *shelf) first(ctx context.Context, l synth.Listing, published []client.M
 	return s.rollOut(ctx, e)
 }
 
+// firstOf returns the version of a stocked model that is published already. Its successor is published only during the load.
+func (s *shelf) firstOf(m load.Model) (first receipt.Digest) {
+	for commitment := range m.Versions {
+		if !slices.ContainsFunc(s.next, func(e edition) bool { return e.commitment == commitment }) {
+			first = commitment
+		}
+	}
+	return first
+}
+
 func (s *shelf) successor(ctx context.Context, l synth.Listing, versions map[receipt.Digest]*model.Model) (edition, error) {
 	e, err := generate(l, 1+rand.Uint64N(1<<31))
 	if err == nil {
