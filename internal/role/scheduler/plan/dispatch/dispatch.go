@@ -295,6 +295,9 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 			continue
 		}
 		work := r.work.Work(t, c.Prover)
+		if capacity.On("n") && t.Batch.Convoy != nil && c.speed*3 >= fastest {
+			c.speed = math.Sqrt(math.Sqrt(c.speed/fastest)) * fastest
+		}
 		wait := r.finish(t.Task, c, work/c.speed) + t.Awaiting(c.Prover)/c.speed
 		if !anySuits {
 			wait = math.Ldexp(wait, backoffBits*t.Assignments[c.Prover])

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
@@ -52,6 +53,13 @@ const pairDelay = 1.1
 // share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency count
 // with their whole length, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
+	hasLarge := capacity.On("m") && t.Batch.InLine && slices.ContainsFunc(c.Jobs(), func(job *fleet.Job) bool {
+		b := r.work.Attempts[job.ID].Batch
+		return b.Convoy != nil && !b.InLine
+	})
+	if hasLarge {
+		return float64(2+len(c.Jobs())) * alone
+	}
 	if t.Narrow() {
 		if crowding := c.NarrowCrowding(); crowding > 0 {
 			return alone * max(pairDelay, crowding)
@@ -68,6 +76,10 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 			continue
 		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
+		if capacity.On("o") && largeMember && r.work.Attempts[job.ID].Batch.Convoy != nil && !r.work.Attempts[job.ID].Batch.InLine {
+			seconds += delay
+			continue
+		}
 		if job.Yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
 			delay /= 4 // until it has paused
 		}
