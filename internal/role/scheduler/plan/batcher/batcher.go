@@ -208,6 +208,9 @@ func (c *Batcher) closeForTarget(l line) {
 			continue
 		}
 		// Not even a full batch may overtake an overdue one that waits for its seal.
+		if why != Filling {
+			workload.ZZ(c.clock.Now, "W", int(why))
+		}
 		if c.waiting[w] = why; why == BusyStores && overdue {
 			return
 		}

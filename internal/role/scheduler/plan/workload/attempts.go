@@ -145,6 +145,7 @@ func (w *Workload) Deliver(a *Attempt) {
 // release takes an attempt off its prover's orders.
 func (w *Workload) release(a *Attempt) {
 	if a.Job.Stop(w.clock.Now) {
+		ZZ(w.clock.Now, "A", a.Task.Batch.ID, a.Kind, a.Index, a.Prover.Name, w.clock.Since(a.Started).Seconds(), w.Expected(a), a.Job.Late, a.load.Fixed-a.Task.load.Fixed, a.Size.Units)
 		w.resume(a)
 		w.out.Wake(a.Prover.Name)
 	}

@@ -125,6 +125,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	if hasRoom {
 		w.planPipeline(b, f)
 	}
+	ZZ(w.clock.Now, "O", b.ID, b.Requests, b.Rows, b.Slices, len(b.legs), w.clock.Since(b.Oldest).Seconds(), v.Queue.Len(), f.Work, f.Pool.Capacity, f.ZZTotal(), f.Makespan, b.Before, int(b.Service), f.Class.CoreSeconds()/float64(b.Rows+64), f.Busy, f.Overhead(b.Requests), f.ZZLead())
 	w.out.Emit(command.Open{Batch: b.Batch})
 	return b
 }
@@ -287,6 +288,7 @@ func (w *Workload) Requeue(b *Batch) {
 
 // end stops all work on a batch.
 func (w *Workload) end(b *Batch) {
+	ZZ(w.clock.Now, "E", b.ID)
 	for _, t := range slices.Concat(b.Tasks, b.legs) {
 		w.CancelAll(t)
 	}
