@@ -31,6 +31,9 @@ func (r *round) prospect(p pending, ahead float64) prospect {
 	// A bulk job's last lines count as a full batch once the job is nearly due, or live batches could keep the pacer in debt for ever.
 	bulkNearlyDue := p.lane == queue.Bulk && p.waiting().JobDueBy(r.clock.Now.Add(r.clock.Deadline))
 	b.full = b.queue.Length >= p.menu().Bulk.Rows || bulkNearlyDue
+	if capacity.On("b") && p.lane <= queue.Overflow && r.halfAreIdle(p.version) {
+		r.pacerOf(p).forgive(r.clock.Now, r.clock.Target)
+	}
 	b.proversAfford, b.storesAfford = r.pacerOf(p).allows(r.clock.Now, r.clock.Target)
 	b.finishing = len(r.work.Sealing)+len(r.work.Storing) > 0
 	idle := r.work.Idle() || r.idle && b.proversAfford && b.storesAfford

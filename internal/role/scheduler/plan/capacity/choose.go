@@ -125,6 +125,10 @@ func (m *Menu) canBeOnTime(f *Forecast, q Queue) bool {
 // keepsUp reports whether the cluster could go on proving a batch of the class for every fill requests of a flow.
 func (f *Forecast) keepsUp(fill float64, q Queue) bool {
 	interval := fill / q.Flow
+	if On("a") {
+		shown := f.Pool.shown
+		return f.Busy*shown <= maxUtilization*interval && f.Overhead(int(fill)+q.Filler)*shown <= MaxFixedShare*interval && f.Storing <= MaxStoringShare*interval
+	}
 	return f.Busy <= maxUtilization*interval && f.Overhead(int(fill)+q.Filler) <= MaxFixedShare*interval && f.Storing <= MaxStoringShare*interval
 }
 

@@ -98,6 +98,7 @@ type Pool struct {
 	total  float64
 	// slowdown is how many times longer a task takes on whichever prover is free than on the fastest.
 	slowdown float64
+	shown    float64
 	// wide says that most of the provers have the cores for two narrow tasks.
 	wide bool
 	// finish[n-1] is when the last of n tasks of unit work would finish, and next when each prover's next would.
@@ -142,6 +143,7 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 	if !pool.Measured {
 		pool.Capacity = pool.total
 	}
+	pool.shown = min(1, pool.Capacity/pool.total)
 	pool.wide = 2*wide > len(provers)
 	slices.Sort(pool.speeds)
 	slices.Reverse(pool.speeds)

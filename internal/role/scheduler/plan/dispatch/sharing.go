@@ -60,6 +60,13 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
 	largeMember := t.Batch.Convoy != nil && !t.Batch.InLine
 	if t.Kind != shape.Stack && !largeMember && !r.outranksSome(t.Batch) {
+		if capacity.On("c") {
+			seconds := alone
+			for _, job := range c.Jobs() {
+				seconds += min(alone, max(r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)))
+			}
+			return seconds
+		}
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone

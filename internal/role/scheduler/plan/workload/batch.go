@@ -125,7 +125,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	if hasRoom {
 		w.planPipeline(b, f)
 	}
-	ZZ(w.clock.Now, "O", b.ID, b.Requests, b.Rows, b.Slices, len(b.legs), w.clock.Since(b.Oldest).Seconds(), v.Queue.Len(), f.Work, f.Pool.Capacity, f.ZZTotal(), f.Makespan, b.Before, int(b.Service), f.Class.CoreSeconds()/float64(b.Rows+64), f.Busy, f.Overhead(b.Requests), f.ZZLead())
+	ZZ(w.clock.Now, "O", b.ID, b.Requests, b.Rows, b.Slices, len(b.legs), w.clock.Since(b.Oldest).Seconds(), v.Queue.Len(), f.Work, f.Pool.Capacity, f.ZZTotal(), f.Makespan, b.Before, int(members.Lane), v.Shape.Resident, f.Busy, f.Overhead(b.Requests), f.ZZLead(), b.Convoy != nil)
 	w.out.Emit(command.Open{Batch: b.Batch})
 	return b
 }

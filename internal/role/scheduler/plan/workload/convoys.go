@@ -19,6 +19,7 @@ type Convoy struct {
 // Join makes a batch that has just closed a member of a convoy. lead is the forecast seconds until it is ready for the stack.
 func (w *Workload) Join(b *Batch, c *Convoy, lead float64, narrow bool) {
 	b.Convoy, b.lead, b.narrow = c, lead, narrow
+	ZZ(w.clock.Now, "C", b.ID)
 	b.InLine = w.goesFirst(b)
 	w.sort()
 }
