@@ -45,8 +45,12 @@ func (d *Dispatcher) packByTimetable(stacks map[*workload.Batch]departing, await
 	notice := max(clock.Duration(d.meter.Notice()), d.clock.Target*3/4)
 	members := make([]timetable.Member, len(joins))
 	for i, t := range joins {
+		due := t.Batch.Due
+		if capacity.On("d") && t.Batch.Overflowed() {
+			due = t.Batch.Oldest.Add(d.clock.Target)
+		}
 		members[i] = timetable.Member{
-			Units: t.Batch.Class.Units, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests), Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
+			Units: t.Batch.Class.Units, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests), Ready: t.Batch.Advanced, LeaveBy: due.Add(-notice),
 			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}

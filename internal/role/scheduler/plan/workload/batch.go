@@ -89,6 +89,8 @@ func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
 // Patient reports whether the batch is of standard or bulk work. A flood's or a trial is not, though it waits as long.
 func (b *Batch) Patient() bool { return b.members != nil && b.members.Lane >= queue.Standard }
 
+func (b *Batch) Overflowed() bool { return b.members != nil && b.members.Lane == queue.Overflow }
+
 // Overrun is how long a batch that nothing has passed has outlasted its forecast.
 func (b *Batch) Overrun(now time.Time) time.Duration {
 	if b.forecast == 0 || b.Service != service.Live || b.Stuck() {
