@@ -91,7 +91,7 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 			best, bestFill, bestScore, wait = f, fill, score, open > 0
 		}
 	}
-	return best, wait || q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q) && q.Remaining > outsideTime+best.Makespan
+	return best, wait || !On("f") && q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q) && q.Remaining > outsideTime+best.Makespan
 }
 
 // Patience is how many more seconds a batch of the class may stay open.
