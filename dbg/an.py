@@ -5,7 +5,9 @@ for l in open(f):
     p=l.split();t=float(p[0])
     if p[1]=='O':
         if t0 is None:t0=t
-        B[p[2]]=dict(t=t,req=int(p[3]),rows=int(p[4]),sl=int(p[5]),legs=int(p[6]),age=float(p[7]),left=int(p[8]),work=float(p[9]),cap=float(p[10]),tot=float(p[11]),mk=float(p[12]),bef=float(p[13]),svc=int(p[14]),dear=float(p[15]),busy=float(p[16]),ov=float(p[17]),lead=float(p[18]),W=W,A=[],end=None);W=collections.Counter()
+        B[p[2]]=dict(t=t,req=int(p[3]),rows=int(p[4]),sl=int(p[5]),legs=int(p[6]),age=float(p[7]),left=int(p[8]),work=float(p[9]),cap=float(p[10]),tot=float(p[11]),mk=float(p[12]),bef=float(p[13]),svc=int(p[14]),dear=float(p[15]),busy=float(p[16]),ov=float(p[17]),lead=float(p[18]),W=W,A=[],end=None)
+        if float(p[15])>=max(b['dear'] for b in B.values()) and p[14]=='0':W=collections.Counter()
+        else:B[p[2]]['W']={}
     elif p[1]=='C' and p[2] in B:B[p[2]]['C']=1
     elif p[1]=='W':W[p[2]]+=1
     elif p[1]=='E' and p[2] in B:B[p[2]]['end']=t

@@ -49,6 +49,12 @@ func (c *Batcher) joinsConvoy(p pending) bool {
 	backlog := c.Backlog(p.version)
 	littleAhead, othersHaveTime := backlog.Ahead < c.wait(p).Seconds()/2, backlog.Slack > c.clock.Mark(clock.GrowthMark)
 	canBeOnTime := p.menu().Quickest.Makespan < c.wait(p).Seconds()
+	for i, ok := range []bool{canBeOnTime, littleAhead, othersHaveTime, !c.flooded} {
+		if !ok && !p.inLine {
+			workload.ZZ(c.clock.Now, "W", "TAOF"[i:i+1])
+		}
+	}
+	canBeOnTime = canBeOnTime || capacity.On("g")
 	return p.inLine || canBeOnTime && littleAhead && othersHaveTime && !c.flooded
 }
 
@@ -69,6 +75,9 @@ func (c *Batcher) closeConvoys(l line) {
 			c.pacerOf(p).forgive(c.clock.Now, c.clock.Target)
 		}
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
+		if why != Filling && !p.inLine {
+			workload.ZZ(c.clock.Now, "W", int(why))
+		}
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
 			Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),
