@@ -14,6 +14,12 @@ func zzRun(t *testing.T, seed uint64, speed float64) *sim {
 		p.taskCores, p.host.speed, p.host.paging = 4, speed, 0.5
 		p.memory = 12 << 30
 	}
+	if speed < 0 {
+		host := &simHost{name: "h", cores: 22, speed: -speed, paging: 0.5, hidden: true}
+		for _, p := range provers {
+			p.host = host
+		}
+	}
 	s := newCluster(t, seed, prompt, provers)
 	s.sealTime, s.sealers, s.commitTime = 150*time.Millisecond, make([]time.Time, 2), 30*time.Millisecond
 	s.mustPublish(coldSixtyMillion().withMemos())
@@ -24,7 +30,7 @@ func zzRun(t *testing.T, seed uint64, speed float64) *sim {
 			}
 		}
 	}
-	for range 2 {
+	for range 1 {
 		offer(12500*time.Millisecond, 320)
 		offer(5*time.Second, 800)
 		offer(12500*time.Millisecond, 320)
@@ -35,7 +41,7 @@ func zzRun(t *testing.T, seed uint64, speed float64) *sim {
 
 func TestZZ(t *testing.T) {
 	line := fmt.Sprintf("%8s", os.Getenv("ZZON"))
-	for _, speed := range []float64{0.3, 0.35, 0.4, 0.45, 0.55, 1} {
+	for _, speed := range []float64{0.3, 0.35, 0.4, -0.45, -0.5, -0.55} {
 		var p []float64
 		cost := 0.0
 		for seed := range uint64(12) {
@@ -49,3 +55,27 @@ func TestZZ(t *testing.T) {
 }
 
 func TestYY(t *testing.T) { fmt.Println(zzRun(t, 1, 0.37)) }
+
+func TestFloods(t *testing.T) {
+	line := fmt.Sprintf("%6s", os.Getenv("ZZON"))
+	for k := range 2 {
+		var p []float64
+		for seed := range uint64(6) {
+			s := newInLineSim(t, seed, prompt.Target)
+			if k == 0 {
+				s.serve(90*time.Second, s.flood(s.notes, 0, prompt.Target, s.sameTenants))
+			} else {
+				s.serve(time.Minute, s.flood(s.large, 0, prompt.Target, s.otherTenants))
+			}
+			s.drain()
+			p = append(p, s.inLine().p99)
+		}
+		line += fmt.Sprintf(" %.1f", p)
+	}
+	fmt.Println(line)
+}
+
+func TestXX(t *testing.T) {
+	s := newInLineSim(t, 2, prompt.Target)
+	s.serve(time.Minute, s.flood(s.large, 0, prompt.Target, s.otherTenants))
+}

@@ -116,7 +116,7 @@ func (c *Batcher) measure() line {
 			share, own, padding = lines.add(next), 0, 0
 		}
 		done := f.Tail + c.add(next.version, next.due, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
-		c.behind = c.behind || next.lane == queue.Standard && done > (next.due.Sub(c.clock.Now)+c.clock.Target).Seconds()
+		c.behind = c.behind || next.lane != queue.Live && done > (next.due.Sub(c.clock.Now)+c.clock.Target).Seconds()
 		grown, mostPadding = grown+own, max(mostPadding, padding)
 		c.work.Expect(next.accepted, next.due, done)
 		if c.clock.Since(next.accepted).Seconds()+done <= c.clock.Mark(clock.CloseMark) {

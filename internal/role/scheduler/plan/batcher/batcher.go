@@ -164,6 +164,7 @@ func (c *Batcher) describe(p pending) capacity.Queue {
 		Length: w.Len(), Flow: w.Flow(c.clock.Now), Filler: p.version.Queue.From(p.lane + 1), OnTime: p.lane == queue.Live && p.version.OnTime,
 		Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(), Remaining: c.wait(p).Seconds() - spent, Due: c.clock.Mark(clock.DueMark) - spent,
 	}
+	q.HalfIdle, q.Ahead = c.halfAreIdle(p.version), c.closedBefore(p)
 	if from := c.from(p); from != p.lane {
 		q.Length += p.version.Queue.Lane(from).Len()
 	}
@@ -202,6 +203,7 @@ func (c *Batcher) closeForTarget(l line) {
 		f, why := r.consider(next, overdue)
 		if f != nil {
 			if r.passesFlood(next) {
+				workload.ZZ(c.clock.Now, "P", c.overhead(next, f), w.Len(), f.Rows, f.Fixed)
 				c.pacer.pass(c.clock.Now, c.clock.Target, c.overhead(next, f))
 			}
 			c.closeBatch(next, f)

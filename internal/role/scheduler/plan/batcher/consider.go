@@ -171,7 +171,8 @@ func (r *round) awaitsTurnToPass(b prospect, f *capacity.Forecast) bool {
 // isNeeded reports whether the provers are about to need a batch, and may have it.
 func (r *round) isNeeded(b prospect, f *capacity.Forecast) bool {
 	mayOvertake := b.full && b.lane != queue.Live
-	return b.proversAfford && (!r.holding || mayOvertake) && b.ahead <= f.Drain
+	isDue := capacity.On("p") && r.passesFlood(b.pending)
+	return b.proversAfford && (!r.holding || mayOvertake) && (b.ahead <= f.Drain || isDue)
 }
 
 // isLateBesideIdleProver reports whether a batch has no more reason to wait, and a prover has nothing to do.

@@ -54,6 +54,8 @@ type Queue struct {
 	LatencyWeight float64
 	// OnTime says that it is live, and that the version's last live batch was proved before it was due.
 	OnTime bool
+	HalfIdle bool
+	Ahead float64
 }
 
 // Choose returns the class of a queue's next batch, and whether it should wait for more requests.
@@ -91,7 +93,7 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 			best, bestFill, bestScore, wait = f, fill, score, open > 0
 		}
 	}
-	return best, wait || !On("f") && q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q) && q.Remaining > outsideTime+best.Makespan
+	return best, wait || !On("f") && !(On("h") && q.HalfIdle) && !(On("i") && q.Ahead < best.Busy) && !(On("j") && q.Ahead < best.Busy/2) && !(On("k") && q.Length >= 2*best.Rows) && q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q) && q.Remaining > outsideTime+best.Makespan
 }
 
 // Patience is how many more seconds a batch of the class may stay open.
