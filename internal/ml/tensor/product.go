@@ -43,6 +43,7 @@ type product struct {
 	byG, byM, byN      []int32
 	bias               []int32 // nil, or what each element of a fresh acc starts from
 	packed             bool    // whether left is already lines of k shorts
+	adjacent           bool    // whether the elements of a line follow one another in acc
 	rowsEach, requests int     // the requests that share a left factor, and how many such sets there are
 }
 
@@ -71,6 +72,14 @@ func newProduct(acc *Array, t Term, array func(ID) *Array) *product {
 			m = append(m, v)
 		}
 	}
+	inLines := func() bool {
+		left := array(l.Tensor)
+		return left.Shorts != nil && left.Rows == 1 && l.Plain(left.Shape, dims) && slices.Equal(l.Vars(), slices.Concat(g, m, k))
+	}
+	// A line's sums should be neighbours in acc. Attention's scores, stored by columns, would miss the cache at every value.
+	if len(n) > 0 && slices.Contains(m, rank-1) && array(l.Tensor).Rows == array(r.Tensor).Rows && !inLines() {
+		l, r, m, n = r, l, n, m
+	}
 	offsets := func(vars []int) []int32 {
 		return spread(Reshaped(0, rank, acc.Shape, 0).Indices[0].Steps, 0, dims, vars)
 	}
@@ -82,7 +91,7 @@ func newProduct(acc *Array, t Term, array func(ID) *Array) *product {
 	}
 	p.leftGrid = NewGrid(l, p.left.Shape, dims, k, slices.Concat(g, m))
 	p.rightGrid = NewGrid(r, p.right.Shape, dims, slices.Concat(g, n), k)
-	p.packed = p.left.Shorts != nil && p.left.Rows == 1 && l.Plain(p.left.Shape, dims) && slices.Equal(l.Vars(), slices.Concat(g, m, k))
+	p.packed, p.adjacent = inLines(), len(n) == 1 && n[0] == rank-1
 	p.requests, p.rowsEach = p.left.Rows, acc.Rows/p.left.Rows
 	return p
 }
@@ -185,22 +194,24 @@ var zeroSums [taskColumns]int32
 
 // store puts line m's sums in their places. It may change them.
 func (b *band) store(m int, sums []int32) {
-	line := int(b.byG[b.group] + b.byM[m])
-	for i, element := range b.byN[b.first:][:b.elements] {
-		dst := b.acc.Ints[(line+int(element))*b.acc.Rows+b.row:][:b.rows]
+	line, starts, run := int(b.byG[b.group]+b.byM[m]), b.byN[b.first:][:b.elements], b.rows
+	if b.adjacent && b.rows == b.acc.Rows && b.bias == nil {
+		starts, run = starts[:1], b.elements*b.rows
+	}
+	for i, element := range starts {
+		dst, own := b.acc.Ints[(line+int(element))*b.acc.Rows+b.row:][:run], sums[i*run:][:run]
 		switch {
 		case !b.fresh:
-			for r, sum := range sums[i*b.rows:][:b.rows] {
+			for r, sum := range own {
 				dst[r] += b.coef * sum
 			}
 		case b.bias != nil:
-			own := sums[i*b.rows:][:b.rows]
 			ScaleAdd(own, b.coef, zeroSums[:], b.bias[line+int(element)])
 			copy(dst, own)
-		case b.coef == 1 && b.rows > fewRows:
-			copy(dst, sums[i*b.rows:])
+		case b.coef == 1 && run > fewRows:
+			copy(dst, own)
 		default:
-			for r, sum := range sums[i*b.rows:][:b.rows] {
+			for r, sum := range own {
 				dst[r] = b.coef * sum
 			}
 		}
