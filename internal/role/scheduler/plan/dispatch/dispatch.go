@@ -287,6 +287,8 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	}
 	// If nobody suits, all take turns. Otherwise the same liar could always look best.
 	anySuits := fastest > 0
+	// Locality is not worth slowing or pausing another task while a prover has nothing to do.
+	someIdle := len(preferred) > 0 && slices.ContainsFunc(r.free, func(c candidate) bool { return len(c.Jobs()) == 0 && c.Distance == 0 && suits(c) })
 	var bestWait float64
 	for _, c := range r.free {
 		if t.Memory > c.Memory || !c.HasSlot(max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
@@ -297,7 +299,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		if !anySuits {
 			wait = math.Ldexp(wait, backoffBits*t.Assignments[c.Prover])
 		}
-		if slices.Contains(preferred, c.Prover) {
+		if slices.Contains(preferred, c.Prover) && (len(c.Jobs()) == 0 || !someIdle) {
 			wait /= localityBias
 		}
 		if t.Kind == shape.Stack && (c.Prover == r.lastStack && !r.keepsStacksHome(c.Prover, wait) || c.speed*capacity.SlowBias < fastest) {

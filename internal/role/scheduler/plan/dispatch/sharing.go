@@ -49,8 +49,8 @@ func (r *round) outranks(b *workload.Batch, job *fleet.Job) bool {
 const pairDelay = 1.1
 
 // finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
-// share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
-// spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
+// share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency count
+// with their whole length, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 	if t.Narrow() {
 		if crowding := c.NarrowCrowding(); crowding > 0 {
@@ -59,12 +59,14 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 	}
 	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
 	largeMember := t.Batch.Convoy != nil && !t.Batch.InLine
-	if t.Kind != shape.Stack && !largeMember && !r.outranksSome(t.Batch) {
-		return float64(len(c.Jobs())+1) * alone
-	}
+	goesByTimeLeft := t.Kind == shape.Stack || largeMember || r.outranksSome(t.Batch)
 	seconds := alone
 	for _, job := range c.Jobs() {
 		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
+		if !goesByTimeLeft {
+			seconds += min(alone, max(expected, served))
+			continue
+		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
 		if job.Yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
 			delay /= 4 // until it has paused
