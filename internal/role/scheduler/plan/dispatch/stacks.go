@@ -46,8 +46,7 @@ func (d *Dispatcher) packByTimetable(stacks map[*workload.Batch]departing, await
 	members := make([]timetable.Member, len(joins))
 	for i, t := range joins {
 		members[i] = timetable.Member{
-			Units: t.Batch.Class.Units, Rows: t.Batch.Requests, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests),
-			Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
+			Units: t.Batch.Class.Units, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests), Ready: t.Batch.Advanced, LeaveBy: t.Batch.Wanted(d.clock.Target).Add(-notice),
 			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
 		}
 	}

@@ -89,6 +89,15 @@ func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
 // Patient reports whether the batch is of standard or bulk work. A flood's or a trial is not, though it waits as long.
 func (b *Batch) Patient() bool { return b.members != nil && b.members.Lane >= queue.Standard }
 
+// Wanted is when the batch's callers want their results. Requests that have overflowed give way to other work, and so are due
+// later. But they have no time to spare for saving costs.
+func (b *Batch) Wanted(target time.Duration) time.Time {
+	if b.members != nil && b.members.Lane == queue.Overflow {
+		return b.Oldest.Add(target)
+	}
+	return b.Due
+}
+
 // Overrun is how long a batch that nothing has passed has outlasted its forecast.
 func (b *Batch) Overrun(now time.Time) time.Duration {
 	if b.forecast == 0 || b.Service != service.Live || b.Stuck() {
