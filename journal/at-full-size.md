@@ -8,5 +8,3 @@ One machine runs an eighth of the peak, and 15% of the backlog. [The last run at
 2. Does a cluster prove 20,000 bulk lines a second beside the day's load, and what does a result pay?
 
 The backlog's rows need about 160 threads, so the smallest cluster that answers has 192 for provers. Each region has two stores of 4 threads, a gateway of 8, a scheduler of 4, a sealer of 8, and eight provers of 8. Six generators of 8 share 2,000 tenants.
-
-3. The first run found two causes. Do their cures hold, and what do clients wait when they are in the regions, and not next to every gateway?

@@ -22,14 +22,11 @@ const (
 	MaxWait = 4 * time.Second
 	// A stack is full once members have fullAt of its units.
 	fullAt = 0.85
-	// It is also full once members have fullRows, beside which a seal costs little. Those rows would hold the scheduler's memory for
-	// lines while they waited, and every later segment would wait for a larger one to be stored and read.
-	fullRows = 7000
 )
 
 // A Member is a batch that lacks only its last join.
 type Member struct {
-	Units, Rows int
+	Units int
 	// Bytes bounds what it adds to its stack's segment.
 	Bytes int
 	// Ready is when it became a member. If its stack leaves by LeaveBy, it should be on time.
@@ -42,9 +39,9 @@ type Member struct {
 
 // A Stack is some members, as indices into the list that was given to Pack, and the least size that holds them.
 type Stack struct {
-	Members     []int
-	Size        shape.StackSize
-	units, rows int
+	Members []int
+	Size    shape.StackSize
+	units   int
 	// patient says that it has no urgent member, and so takes no departure from those.
 	patient bool
 }
@@ -140,18 +137,15 @@ func (m Member) leaveBy() time.Time { return earlier(m.LeaveBy, m.Ready.Add(MaxW
 func (t *Timetable) fill(members []Member, waiting []int, units int) (s Stack) {
 	bytes := 0
 	for _, i := range waiting {
-		m := members[i]
-		if fits := s.units+m.Units <= units && bytes+m.Bytes <= shape.MaxStackBytes && s.rows < fullRows; s.units == 0 || fits {
-			s.Members, s.units, s.rows, bytes = append(s.Members, i), s.units+m.Units, s.rows+m.Rows, bytes+m.Bytes
+		if m := members[i]; s.units == 0 || s.units+m.Units <= units && bytes+m.Bytes <= shape.MaxStackBytes {
+			s.Members, s.units, bytes = append(s.Members, i), s.units+m.Units, bytes+m.Bytes
 		}
 	}
 	s.Size = t.sizes.For(s.units)
 	return s
 }
 
-func (s Stack) fills(units int) bool {
-	return float64(s.units) >= fullAt*float64(units) || s.rows >= fullRows
-}
+func (s Stack) fills(units int) bool { return float64(s.units) >= fullAt*float64(units) }
 
 func without(waiting []int, s Stack) []int {
 	return slices.DeleteFunc(waiting, func(i int) bool { return slices.Contains(s.Members, i) })

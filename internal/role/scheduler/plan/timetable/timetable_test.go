@@ -40,7 +40,6 @@ func TestWhatLeaves(t *testing.T) {
 		"but not for one that would come too late":        {[]Member{patient(3)}, now.Add(2 * MaxWait), "[0] in 4"},
 		"nor for ever":                                     {[]Member{{Units: 3, Ready: now.Add(-MaxWait), LeaveBy: now.Add(time.Hour)}}, soon, "[0] in 4"},
 		"a full stack leaves, and the rest wait":           {[]Member{patient(16), patient(12), patient(9), patient(3)}, soon, "[0 1 3] in 32"},
-		"so does one with rows enough":                     {[]Member{{Units: 4, Rows: 8192, Ready: now, LeaveBy: now.Add(time.Hour)}, patient(3)}, soon, "[0] in 4"},
 		"the patient go along":                             {[]Member{urgent(5), patient(4), patient(3)}, soon, "[0 1 2] in 16"},
 		"all the urgent leave, whatever that pads":         {[]Member{urgent(5), urgent(4)}, soon, "[0 1] in 16"},
 		"second tries leave at once, and hold up no other": {[]Member{{Units: 2, Again: true}, patient(2), {Units: 2, Again: true}}, soon, "[0 2] in 4"},
