@@ -288,7 +288,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	// If nobody suits, all take turns. Otherwise the same liar could always look best.
 	anySuits := fastest > 0
 	// Locality is not worth slowing or pausing another task while a prover has nothing to do.
-	someIdle := len(preferred) > 0 && slices.ContainsFunc(r.free, func(c candidate) bool { return len(c.Jobs()) == 0 && c.Distance == 0 && suits(c) })
+	someIdle := len(preferred) > 0 && r.leavesProversFree(t.Batch) && slices.ContainsFunc(r.free, func(c candidate) bool { return len(c.Jobs()) == 0 && c.Distance == 0 && suits(c) })
 	var bestWait float64
 	for _, c := range r.free {
 		if t.Memory > c.Memory || !c.HasSlot(max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
