@@ -90,9 +90,10 @@ func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
 func (b *Batch) Patient() bool { return b.members != nil && b.members.Lane >= queue.Standard }
 
 // Wanted is when the batch's callers want their results. Requests that have overflowed give way to other work, and so are due
-// later. But they have no time to spare for saving costs.
+// later. After a burst they are proved soon all the same, and should not then wait for a cheaper stack. In a flood that wait hardly shows.
 func (b *Batch) Wanted(target time.Duration) time.Time {
-	if b.members != nil && b.members.Lane == queue.Overflow {
+	overflowed := b.members != nil && b.members.Lane == queue.Overflow
+	if provedSoon := b.Advanced.Sub(b.Oldest) < 2*target; overflowed && provedSoon {
 		return b.Oldest.Add(target)
 	}
 	return b.Due
