@@ -97,6 +97,17 @@ func TestARequestThatDoesNotFitIsNamed(t *testing.T) {
 	}
 }
 
+func TestAJobsLineMatchesOnlyOnceItsWholeIDIsExpected(t *testing.T) {
+	e := newExample()
+	e.Entry.ID = "night/" + e.request.ID
+	if _, err := e.checkRequest(e.request, ""); !strings.Contains(fmt.Sprint(err), `if you expect the ID "night/claim-2"`) {
+		t.Error(err)
+	}
+	if _, err := e.checkRequest(e.request, e.Entry.ID); err != nil {
+		t.Error(err)
+	}
+}
+
 // alias adds P to the first element of some bytes, which is the same in the field.
 func alias(b []byte) { binary.LittleEndian.PutUint32(b, binary.LittleEndian.Uint32(b)+field.P) }
 

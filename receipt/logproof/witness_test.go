@@ -81,7 +81,8 @@ func TestOnlyADatedCosignatureOfThatCheckpointIsADate(t *testing.T) {
 	must(note.Open(undated, note.VerifierList(witness))) // so only its time is against it
 	for what, signed := range map[string][]byte{
 		"none": plain, "a subtree's": undated, "one with a negative time": slices.Concat(plain, lineAt(1<<63)),
-		"another checkpoint's": slices.Concat(l.inclusion(0, 2).Checkpoint, lineAt(1800000000)),
+		"one after the year 9999": slices.Concat(plain, lineAt(1<<40)),
+		"another checkpoint's":    slices.Concat(l.inclusion(0, 2).Checkpoint, lineAt(1800000000)),
 	} {
 		_, _, err := witness.Cosignature(signed)
 		expect(t, what, err, ErrNotWitnessed)
@@ -90,5 +91,28 @@ func TestOnlyADatedCosignatureOfThatCheckpointIsADate(t *testing.T) {
 		if c, got, err := ReadCheckpoint([]byte(signed)); c != tree || got != want || err != nil {
 			t.Errorf("%q is read as %v, cosigned %t: %v", signed, c, got, err)
 		}
+	}
+	later := slices.Concat(plain, lineAt(1800000001))
+	if !AddsDate(cosigned, plain) || !AddsDate(cosigned, later) {
+		t.Error("a new witness, or an earlier time, adds no date")
+	}
+	if AddsDate(cosigned, cosigned) || AddsDate(later, cosigned) || AddsDate(undated, plain) {
+		t.Error("the same time, a later time or no time adds a date")
+	}
+	if new(WitnessKey).UnmarshalText([]byte(private)) == nil {
+		t.Error("a private key is taken for a verifier key")
+	}
+}
+
+func TestAFileMovesUnderNothingMalformed(t *testing.T) {
+	l := newTestLog(3)
+	tree, consistency := Checkpoint{"log", 3, must(tlog.TreeHash(3, l))}, FormatHashes(must(tlog.ProveTree(3, 1, l)))
+	for what, c := range map[string]struct{ signed, consistency []byte }{
+		"no note":                {[]byte("log\n"), consistency},
+		"a line that is no hash": {must(tree.Sign(signer)), slices.Concat(consistency, []byte("hash\n"))},
+		"a padded checkpoint":    {must(tree.Sign(signer, falseSigner{stranger, MaxInclusionSize})), consistency},
+	} {
+		_, err := l.inclusion(0, 1).Under(c.signed, c.consistency)
+		expect(t, what, err, ErrMalformed)
 	}
 }

@@ -57,6 +57,8 @@ var redundant = map[string][]string{
 	"parseIndex":     {"err != nil"},
 	"ParseInclusion": {"!ok", "errors.Join(badExtra, badLeaf, badIndex, badProof) != nil"},
 	"cutEntry":       {"err != nil", "string(e.Prefix[:]) != entryPrefix"},
+	// After an error there is no time, which the next condition refuses.
+	"Cosignature": {"err != nil"},
 }
 
 func main() {
