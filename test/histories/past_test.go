@@ -90,6 +90,12 @@ func (w *world) retiredSince(s snapshot) []string {
 // resumeFrom makes the switches, tokens and retirements again that a snapshot lacks.
 func (w *world) resumeFrom(s snapshot) {
 	w.wentBack = w.steps
+	for r, o := range s.kept {
+		// Only the ledger has the record of a job that was given up. An older database may have freed its name since the snapshot.
+		if _, isKept := w.kept[r]; !isKept && o.lost && o.result == "" {
+			w.kept[r] = o
+		}
+	}
 	retired := w.retiredSince(s)
 	w.awaitReadyBut(w.database != "" && len(retired) > 0) // the bucket has not gone back with the database
 	w.activate()
