@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -234,6 +236,14 @@ func (h *harness) newGateway() *gateway {
 		return nil
 	}
 	return g
+}
+
+// loseGatewaysDisk moves the folder away in one step. A stopped gateway's process is still the test's, so its last call
+// to the stores may yet write a file, and a removal would then fail.
+func (h *harness) loseGatewaysDisk() {
+	data := h.Config("gateway-1").Data
+	h.must(os.MkdirAll(data, 0o700))
+	h.must(os.Rename(data, filepath.Join(h.t.TempDir(), "lost")))
 }
 
 // renew gets a lease for a gateway that is not running.

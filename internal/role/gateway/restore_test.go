@@ -74,7 +74,7 @@ func TestAGatewayStopsStoresThatHaveGoneBack(t *testing.T) {
 			g.stop()
 
 			// The stores remember that, whatever becomes of the gateway.
-			h.must(os.RemoveAll(h.Config("gateway-1").Data))
+			h.loseGatewaysDisk()
 			h.StopStore("store-1")
 			h.StartStore("store-1")
 			g = h.run()
@@ -152,7 +152,7 @@ func TestAGatewayGivesBackTheTokensThatARestoreUndid(t *testing.T) {
 		return err == nil && len(held.Issued) > 0
 	})
 	g.stop()
-	h.must(os.RemoveAll(h.Config("gateway-1").Data))
+	h.loseGatewaysDisk()
 	fresh := h.start()
 	fresh.await("second", "GET /v1/models", 200)
 	fresh.call(alice, "GET /v1/models", "").is(401)

@@ -219,7 +219,7 @@ func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
 		return err == nil && len(known.RetiredKeys()) == len(store.Retiring(first.credentials.Keys().Retired))
 	})
 	first.stop()
-	h.must(os.RemoveAll(config.Data))
+	h.loseGatewaysDisk()
 	h.must(os.WriteFile(config.Keys, old, 0o600))
 	var stolen pki.Keys
 	h.must(cluster.ReadJSON(replica.Keys, &stolen))
