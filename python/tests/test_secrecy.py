@@ -25,6 +25,8 @@ from test_ensembles import EXPORTS
 SECRET_ATTRIBUTES = {"coefficients", "intercepts", "support_vectors", "rho", "nodes_values", "class_weights", "target_weights", "base_values"}
 LAYERS = {"MatMul", "Gemm", "Einsum", "Conv", "ConvTranspose", "Gather", "LSTM", "GRU", "RNN", "Scan", "LayerNormalization"}
 ROOT = Path(__file__).parents[2]
+# An exact form finds a float's exponent in this table, which is the same for every model.
+POWERS_OF_TWO = 2.0 ** np.arange(-126, 128)
 
 
 def secrets(graph: onnx.GraphProto) -> Iterator[tuple[str, Any]]:
@@ -38,7 +40,7 @@ def secrets(graph: onnx.GraphProto) -> Iterator[tuple[str, Any]]:
         follows = node.op_type in ("Add", "Reshape", "Cast", "Identity") and not sums.isdisjoint(node.input)
         if follows or node.op_type in LAYERS and given:
             sums.update(node.output)
-            yield from ((node.op_type, c) for c in given)
+            yield from ((node.op_type, c) for c in given if not np.array_equal(c, POWERS_OF_TWO))
         yield from ((a.name, a.floats) for a in node.attribute if a.name in SECRET_ATTRIBUTES)
 
 
