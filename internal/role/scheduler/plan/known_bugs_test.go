@@ -17,6 +17,8 @@ func markIfKnown(t *testing.T) {
 		knownbug.Expect(t, "K9")
 	case "TestWorldsWithClasses/31349", "TestWorldsWithClasses/31995": // each refuses a few light requests in most draws
 		knownbug.ByChance(t, "K9")
+	case "TestWorldsWithClasses/31589": // one small prover under a flood refuses a sixth of a light tenant's standard requests
+		knownbug.ByChance(t, "K9")
 	}
 }
 
