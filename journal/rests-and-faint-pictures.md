@@ -89,3 +89,7 @@ Halving the cost needs fewer scores or a cheaper lookup, and the lookups are in 
 
 So [the one run of 12.6 s](cheaper-tokens.md#measured) was not repeated, and the host's noise can't be told from the code's changes. The provers used only 13 to 15 of their 30 threads.
 That was so before, when an in-line task paused a note's task on all of its prover's threads. Pausing only as many threads as the in-line task needs is the next thing to try.
+
+## What was checked
+
+`check-prepare`, `check-fitted` and `check-large` passed at e413d70b. `check-trained` ran model by model, and each passed. But GPT-2 and DistilGPT-2 with an `argmax`, which stay in floats, ran only 6 rows of each sort. Their first 256 rows were not done after over 30 core-minutes each, so the whole check takes well over the Makefile's two core-hours.
