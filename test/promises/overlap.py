@@ -102,6 +102,18 @@ async def race() -> None:
         await asyncio.sleep(clients.rng.expovariate(1 / 6))
 
 
+async def give_the_liar_work() -> None:
+    """A light load stays in the scheduler's region, so a liar in another region may have had no task in which to lie."""
+    honest, end = ["prover-1", "prover-2"], now() + 60
+    cluster.note("pause", *honest, "until the liar is blamed")
+    for name in honest:
+        cluster.pause(name)
+    while not cluster.cheats() and now() < end:
+        await clients.offer(args.rate, 1, plain)
+    for name in honest:
+        cluster.resume(name)
+
+
 async def main() -> bool:
     asyncio.ensure_future(clients.watch_stalls())
     asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(32))
@@ -110,6 +122,8 @@ async def main() -> bool:
                          *([jobs.offer(args.jobs, args.seconds)] if args.jobs else []))
     over.set()
     await lanes
+    if args.liar and not cluster.cheats():
+        await give_the_liar_work()
     await clients.settle()
     recovered = cluster.until(lambda s: s["ready"] and s["redundant"])
     for promise in 40, 84:  # stores that have stopped stay so
