@@ -548,3 +548,74 @@ With a zone silent, work was accepted 7 s after a store's start at the median, a
 A follower whose folder is from before a new authority said nothing for its first 25 s.
 
 **Not checked:** a real S3, and so its own refusals; a pooler before PostgreSQL; a model in shards, or a go-on, under `disasters.py`; an erasure leaving the bucket, but for the package's own test.
+
+## Before the release of 0.3.0
+
+An independent tester, who wrote none of the code, listed the promises 135 to 143, read the new code, and made these runs on seven cores of a Zen 5, up to six at once. So a run had one to four cores, where it asks for eight.
+**No run found a lost result, a wrong score or a second outcome.** One fault of the product was found and mended, and three of the scripts.
+
+### The long checks
+
+| Check | Commit | Result |
+|---|---|---|
+| `check-promises`, with seeds from 511 | 8c93d64a, and then e4884154 and d7b70541 | 80 of its 83 runs were made. 73 passed at once, and 7 failed, as below. The other three ran after the last fixes |
+| `run-cold`, seed 513 | 8c93d64a | Passed, with 62 faults and 8,306 accepted requests. Nothing was unexplained |
+| `run-external`, 2 rounds of its 12, seed 514 | e4884154 | Passed, with 34 faults and 8,581 |
+| `run-faults`, 1 round of its 7 and the calm, seed 512 | d7b70541 | Passed, with 60 faults and 13,439 |
+| `run-faults` with 2 rounds, and `run-six-stores` | 8c93d64a | **Both failed** promises 5 and 6, after 21 and 17 faults. They were starved: Linux shares a core by sessions, and each node of the other runs had a session to itself |
+| `run-six-stores` again, seed 511 | 8c93d64a | **Failed** promise 5, after all 66 faults and 16,696 accepted requests. See below |
+
+**Not run:** `run-faults-apart`, the other rounds of `run-faults` and `run-external`, `run-slow-storage`, `run-abandoned-switch-external`, and `check-drills`.
+
+### The failures
+
+A run was made again only to test an explanation, with the same seed, limits and load. That does not make the first run a pass.
+
+| Run | What it reported | Cause | Made again |
+|---|---|---|---|
+| `run-six-stores` | 24 calls had no answer, from 0.4 s after the 20 s that a recovery may take | That recovery took 14 s, while unit tests shared the run's three cores | Passed alone, after the last fixes |
+| `recorder.py --stores 6 --power` | Three clients gave up | The starved script itself kept every store off for 47 s, and then for a minute | After the last fixes, with another seed |
+| `together.py --stores 6` | 14 requests had no outcome | The script was held up for 20 s at a time. The request that we traced had no answered call for 129 s, under a retention of 60 | Held, with the script at a higher priority |
+| `zones.py` | `status` did not settle in 90 s | Four runs had all their stores on the same two cores | Held alone, with 55 faults |
+| `overlap.py --stores 6` | Six calls had no answer for 150 s | The same crowd. Each recovery was so slow that the next fault ended it | Held alone |
+| `overlap.py --liar`, regions | Eight such calls, and a store did not exit 0 | The same crowd. The store's SIGTERM came 0.4 s after its start, before its first line | **Failed otherwise** alone: the liar was never blamed |
+| The same, alone | The liar was never blamed | **The script.** The liar's region never had the scheduler, and a light load stays in that region. We infer that, since tasks are not logged. The script now gives the liar work | Held, once mended. A liar that we kept from all work was then blamed |
+| `open-jobs.py zones external` | `keys replace` exited 3 | **The script** did not wait for a restarted gateway to listen | Held, once mended |
+| `disasters.py --retention 70` | An expired result was back, with other bytes | **The script.** Two clients revisited one ID. The first spent it anew, and the second took the new result for the old | Held, once mended |
+
+Another reader found each of the three changes to the scripts as strict.
+
+### Two features together
+
+| Tried on real processes | Result |
+|---|---|
+| The relay through new certificates, a new authority, a new log key and its retirement, a canary, a restore with claims open, and an erasure | No dead letter, and no claim lost or repeated (`TestThroughAnOperatorsChanges`). In one run by hand, a relay that was waiting for held claims took about two minutes to exit after its token was revoked |
+| Reasons on PostgreSQL, and notes of several lengths, in finished and open jobs, through a restore from the bucket to stores that could copy nothing back | The same results, byte for byte (`TestReasonsNotesAndDatesOutlastARestoreFromTheBucket`) |
+| Dated receipts, in that test | Old dates stay, and a kept checkpoint dates what is fetched later. **But evidence from before and after the restore could not be audited together** |
+
+**The fault.** A cluster that is restored on clean machines continues the log under a new name. The verifiers refused a list of keys with two names, though their own error advised that list.
+So a regulator could not give an outside audit its last checkpoint, and a folder with receipts of both periods failed with either key. A retired key may now have another name. Each key still signs only its own origin, and only the first key signs what the network sends now.
+Two tests had demanded the refusal, and now demand that. The other cure, to keep the old name, would have `restore` replace a key that `init` has already handed out.
+
+**Read, with no fault found:** the locked backup and the copying back, even clusters, the pipeline's blame, shards, and the relay. Of the last day's changes: the client's checkpoints side by side, calls that outlast an election, the best contender, unrecorded in-line batches, and the prover's memory gate.
+The planner's last changes were only run, and not read.
+
+### After the last fixes
+
+These ran at 4905b02f, each on three cores of its own, but for some tests and a simulation that took what they could. **All passed.**
+
+| Run | Seed | Size |
+|---|---|---|
+| `overlap.py --stores 6 --jobs 0.5 --liar`, regions, a target of 1 s | 911 | 116 faults, 2,301 accepted |
+| The same on three stores, as mended | 511 | 87 faults, 2,611 accepted |
+| `recorder.py --stores 6 --power` | 9116 | 40 faults, 13,470 accepted |
+| `recorder.py --external --power --keys`, a target of 1 s | 9111 | 58 faults, 10,792 accepted |
+| `recorder.py --stores 5 --clocks` | 9115 | 50 faults, 13,469 accepted |
+| `recovery.py full` | 911 | 438 accepted |
+| `recovery.py restore` | 911 | 1,429 accepted |
+| `disasters.py --retention 70`, with five restores from the bucket | 512 | 117 faults, 1,497 IDs and jobs |
+| `run-six-stores`, which judges time | 511 | 66 faults, 13,133 accepted. Faults explained all four late results |
+| `run-notes-external`, `run-canaries-external` | 915 | |
+| `scenes.py forty`, `scenes.py strangers`, `lost-provers.py` | | `strangers` did not show T70 this time, which does not close it |
+
+**Not checked here:** any promise of time at full load; 137, 141 and 143, but for their own tests; the relay on PostgreSQL under faults; a real S3.
