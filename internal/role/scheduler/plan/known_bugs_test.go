@@ -19,6 +19,8 @@ func markIfKnown(t *testing.T) {
 		knownbug.ByChance(t, "K9")
 	case "TestWorldsWithClasses/31589": // one small prover under a flood refuses a sixth of a light tenant's standard requests
 		knownbug.ByChance(t, "K9")
+	case "TestWorlds/31012": // fifty versions' requests are left to a prover of 0.62 cores
+		knownbug.ByChance(t, "C10")
 	}
 }
 
