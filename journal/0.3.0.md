@@ -83,8 +83,12 @@ A newcomer repeated the drill from the guide, and all 3,156 results passed an au
 | [Clients' calls under faults](promises-checked.md), by someone who wrote none of the code | No lost result, wrong score or second outcome, and none in the repeat after the last fixes. One fault was fixed: a restored log's old key was refused |
 | `check-promises` | All 83 runs were made, on four commits. Seven failed at first: five on crowded cores, and two by faults of their scripts |
 | [`check-worlds`](long-worlds.md#the-whole-run) | 1,995 of 2,000 pass. The other five are marked, two of them after the run and with no cure |
-| `check-prepare`, `-fitted`, `-large`, `-stalls`, `-noise`, `-cold` | Passed |
-| `check-trained`, `-faults`, `-external` | Passed in part |
+| [Histories](long-checks.md) | **136 of the 200** ran. One found HS4, and one a fault of the test |
+| The 154 scripts of earlier bugs | 148 pass. AC13 is open, one timed out, and four no longer apply as written |
+| `check-prepare`, `-fitted`, `-large`, `-stalls`, `-noise`, `-cold`, `-damage`, `-frames` | Passed |
+| `check-kubernetes`, `-autoscale`, `-race` | Passed, after repairs to their tests. Two race tests were run again unchanged |
+| `check-trained`, `-faults`, `-external`, `-floods`, `-importer`; `make mutate` | Ran in part. `-faults` missed its times thrice on crowded cores. Eleven checks of receipts lacked a test, and now have one |
+| `check-floats`, `check-drills`, `make thorough` | No verdict on this stage's code |
 
 **`make check` has never run whole on one commit.** Its parts ran side by side on one machine, at different commits.
 
