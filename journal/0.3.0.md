@@ -11,13 +11,15 @@ This page goes through the release's nine aims. The accounts of [the first](0.3.
 
 ## One second
 
-**Holds.** In line, p99 is **0.94 to 0.96 s** on Zen 3. At full size it is **0.91 to 1.01 s** by region, at 2,400 a second. The brief's load no longer [waits beside idle provers](idle-provers.md).
+**Holds.** [In turn with 0.2.1](release-timings.md) on Zen 3, in-line p99 is **0.91 to 0.94 s**, against 2.5 to 3.0. At full size it is **0.91 to 1.01 s** by region, at 2,400 a second. `infer`, gRPC and Python stay under a second, and so do PostgreSQL and S3 on one site.
+The brief's load no longer [waits beside idle provers](idle-provers.md): its p99 is 3.8 to 5.4 s against 8.4 to 11, at 0.66 to 0.74 of the cost.
 
 **Falls short.**
 
 - **At the whole peak, in-line p99 is 1.3 s, and the 60M model's 3.0 s**, against 1 and 2. After the first 30 s they are 0.9 to 1.3 and 1.7 to 2.1. Beside the full backlog, in-line p99 is 2.0 s.
-- **A restart of every node refuses more than 0.2.1 does**: 5 to 20%, against up to 10%. That is [CS1](bugs/CS1-a-whole-restart-refuses-more-than-before.md), and was not traced.
-- A stack and its seal are 3.1 times cheaper, where the aim was five.
+- With its clients in the farthest region, Zen 3 had 1.12 s in one run. Beside files and bulk work, the 60M model had 2.0 to 2.2 s there, and once 3.7.
+- **A restart of every node refuses more than 0.2.1 does**: 5 to 20%, against up to 10%. That is [CS1](bugs/CS1-a-whole-restart-refuses-more-than-before.md), and was not traced. A result then costs up to 1.7 times as much.
+- A stack and its seal are 3.1 times cheaper, where the aim was five. A day on one machine stores 1.8 KB a result, against 1.
 
 **Next.** [The page of the full size](at-full-size.md#next) has five steps, and CS1's has three.
 
@@ -54,10 +56,10 @@ At the full peak a lost region gave **6.5 s**, with 0.09% of the live calls refu
 **Falls short.**
 
 - **The backlog reaches 16,200 a second at full size, and pays 0.019**, against 20,000 and 0.006. Its rows alone cost 0.009 on threads.
-- **A day pays 0.07** on Zen 3, against 0.06, with some work refused.
+- **A day pays 0.070** on Zen 3, against 0.06, with 0.9% refused. A reclaim takes its in-line p99 from 1.0 to 2.4 s. That is one shortened run, with a change that was not merged.
 - A further row costs 0.87 to 0.93 of 0.2.1's, against 0.7. Gateways don't autoscale.
 
-**Next.** Give more batches a keeper, which the highest of the provers' speeds now prevents. Rows of 0.004 need a new argument.
+**Next.** Give more batches a keeper, which the highest of the provers' speeds now prevents. Give new provers their full credit beside convoys, as 2fc9a80b does. Rows of 0.004 need a new argument.
 
 ## Models as trained
 
@@ -93,7 +95,7 @@ A newcomer repeated the drill from the guide, and all 3,156 results passed an au
 **`make check` has never run whole on one commit.** Its parts ran side by side on one machine, at different commits.
 
 - Several tests of the simulator pass by their one seed, such as `TestLiveNotesGoBeforeAFloodOfFiles`. Some rules of dispatch were narrowed until those tests passed. They should judge several seeds.
-- Looser tests: KN36's marked test tries 64 seeds and not 16, and a new test of a first burst judges the median of seven. Every changed test of faults had a second reader.
+- Looser tests: KN36's marked test tries 64 seeds and not 16, a new test of a first burst judges the median of seven, and a new test of a surge allows 2% to be refused. Every changed test of faults had a second reader.
 - The wheel, the jar, the npm package, the image and the chart build, and the guides were followed from a fresh clone. The builds for macOS, arm64 and Windows were not run.
 - The pages on recovery, elections and admission were rewritten, and no newcomer has read them since.
 - Left: a misspelled field in `node.json` seems to be ignored. A relay took two minutes to exit after its token was revoked. With two of four stores down, `status` suggests a `store go-on` that refuses.
