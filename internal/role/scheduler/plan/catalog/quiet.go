@@ -18,7 +18,8 @@ const (
 	// quietWait is how many targets a quiet version's live requests wait.
 	quietWait = 4
 	// Only a version with under quietRate of the mean version's traffic gives way. Among equals nothing would be gained.
-	// The mean leaves out the requests that overflow, or a flood of one version would make all the others seem quiet.
+	// The mean leaves out a version whose requests overflow, or a flood of that version would make all the others seem quiet.
+	// Even the first second of a flood, which does not overflow, would do so for several seconds.
 	quietRate = 0.25
 	// affordable is how much of the pacer's share may be planned for. Near all of it, batches queue.
 	affordable = 0.6
@@ -51,6 +52,12 @@ func (c *Catalog) findQuiet() {
 	rate := func(v *Version) float64 {
 		return rateOf(v, func(q *queue.Queue) float64 { return q.Rate(c.clock.Now, service.Live) })
 	}
+	punctual := func(q *queue.Queue) float64 {
+		if q.Lane(queue.Overflow).Len() > 0 {
+			return 0
+		}
+		return q.PunctualRate(c.clock.Now)
+	}
 	var versions []*Version
 	var total, provers, stores float64
 	// batches is how many a version has in a second if they stay open for so many targets. charge adds those, or takes them away.
@@ -61,7 +68,7 @@ func (c *Catalog) findQuiet() {
 	}
 	for _, v := range c.Versions {
 		if v.Quiet = false; v.Menu != nil && v.IsLongest() {
-			versions, total = append(versions, v), total+rateOf(v, func(q *queue.Queue) float64 { return q.PunctualRate(c.clock.Now) })
+			versions, total = append(versions, v), total+rateOf(v, punctual)
 			charge(v, 0.5, 1)
 		}
 	}
