@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
@@ -48,25 +49,47 @@ func (r *round) outranks(b *workload.Batch, job *fleet.Job) bool {
 // than it would lose beside a long task, so narrow tasks gather on few provers.
 const pairDelay = 1.1
 
+// isLargeMember reports whether a batch is in a convoy, and yet pauses for in-line tasks. It has closed at the last moment, so any pause makes it late.
+func isLargeMember(b *workload.Batch) bool { return b.Convoy != nil && !b.InLine }
+
+func (r *round) isOfLargeMember(job *fleet.Job) bool {
+	return !job.Narrow && isLargeMember(r.work.Attempts[job.ID].Batch)
+}
+
+// leavesProversFree reports whether a batch has fewer slices than there are provers, so that each slice could have a prover to itself.
+// In-line tasks are too short to need that.
+func (r *round) leavesProversFree(b *workload.Batch) bool {
+	return !b.InLine && b.Slices < len(r.eligible)
+}
+
 // finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
 // share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
 // spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
+	if t.Batch.InLine && slices.ContainsFunc(c.Jobs(), r.isOfLargeMember) {
+		return float64(len(c.Jobs())+2) * alone // as if the task shared the prover, and the large member's wait were its own
+	}
 	if t.Narrow() {
 		if crowding := c.NarrowCrowding(); crowding > 0 {
 			return alone * max(pairDelay, crowding)
 		}
 	}
 	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
-	largeMember := t.Batch.Convoy != nil && !t.Batch.InLine
-	if t.Kind != shape.Stack && !largeMember && !r.outranksSome(t.Batch) {
+	goesByTimeLeft := t.Kind == shape.Stack || isLargeMember(t.Batch) || r.outranksSome(t.Batch)
+	if !goesByTimeLeft && !r.leavesProversFree(t.Batch) {
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone
 	for _, job := range c.Jobs() {
 		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
+		if !goesByTimeLeft {
+			seconds += min(alone, max(expected, served))
+			continue
+		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
-		if job.Yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
+		// A large member's task yields only to the in-line task beside it, and goes on as soon as that has ended.
+		yields := job.Yields && !r.isOfLargeMember(job)
+		if yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
 			delay /= 4 // until it has paused
 		}
 		seconds += delay
