@@ -10,7 +10,7 @@ import (
 // A prover with most of the capacity works honestly until the queue is full, and then sits on its tasks.
 func TestAProverThatTurnsHostileMakesNoWorkLate(t *testing.T) {
 	knownbug.Expect(t, "KN36")
-	for seed := uint64(1); seed <= 16 && !t.Failed(); seed++ { // It shows in about one run in six.
+	for seed := uint64(1); seed <= 64 && !t.Failed(); seed++ { // It shows in about one run in ten.
 		provers := append(separate(1, 32), separate(1, 2)...)
 		s := newCluster(t, seed, prompt, provers)
 		s.mustPublish(scorer(1))

@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 )
 
 // newPromptSim aims for 5 s with a model like the 60M one, on 32 cores of which 1 task in 200 stalls.
@@ -22,6 +25,33 @@ func TestTheTargetIsMetInBatchesAsLargeAsItAllows(t *testing.T) {
 		if s.quantile(0.99) > 5 || s.quantile(0.99) < 2.5 || s.cuts[64] > 0 {
 			t.Errorf("at %v a second, it was slower or dearer than it needed to be", rate)
 		}
+	}
+}
+
+// A trial shows about 0.6 of what these provers can deliver, and the burst needs 0.8.
+func TestTheFirstBurstIsOnTimeThoughTheProversHaveNeverDeliveredSoMuch(t *testing.T) {
+	t.Parallel()
+	var p99s []float64
+	for seed := range uint64(7) {
+		provers := with(faults{stall: 0.005, reports: true}, separate(8, 4))
+		for _, p := range provers {
+			p.taskCores, p.memory, p.host.speed, p.host.paging = 4, 12<<30, 0.42, 0.5
+		}
+		s := newCluster(t, seed, prompt, provers)
+		s.sealTime, s.sealers, s.commitTime = 150*time.Millisecond, make([]time.Time, 2), 30*time.Millisecond
+		s.mustPublish(coldSixtyMillion().withMemos())
+		for _, phase := range []struct{ seconds, rate float64 }{{12.5, 320}, {5, 800}, {12.5, 320}} {
+			for end := s.now.Add(clock.Duration(phase.seconds)); s.now.Before(end); s.advance() {
+				for range s.arrivals(phase.rate) {
+					s.submit(s.anyOf(tenants), s.models[0])
+				}
+			}
+		}
+		s.keptPromises()
+		p99s = append(p99s, s.quantile(0.99))
+	}
+	if slices.Sort(p99s); p99s[len(p99s)/2] > 5 {
+		t.Errorf("most runs missed the target: %.1f", p99s)
 	}
 }
 

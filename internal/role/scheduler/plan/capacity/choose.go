@@ -60,7 +60,8 @@ type Queue struct {
 //
 // That is the class with the least cost for each request, once each has had the time to fill that its margins leave. If no more
 // requests are coming, nothing is gained by waiting. If the cluster could not keep up with that class, the margins for stalls
-// and slow tasks go to filling the batch.
+// and slow tasks go to filling the batch, but only while the provers have a batch's worth of other work. A forecast goes by the
+// throughput that the provers have shown, and provers that wait for work would never show more.
 func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 	mayStay, power := minOpen*q.Wait-q.Age, lateness
 	if q.Flow > 0 {
@@ -91,7 +92,9 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 			best, bestFill, bestScore, wait = f, fill, score, open > 0
 		}
 	}
-	return best, wait || q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q) && q.Remaining > outsideTime+best.Makespan
+	mustGrow := q.Length < m.Steady.Rows && !best.keepsUp(bestFill, q)
+	proversHaveWork, hasMargins := q.Wait-q.Age-q.Remaining >= best.Busy, q.Remaining > outsideTime+best.Makespan
+	return best, wait || mustGrow && proversHaveWork && hasMargins
 }
 
 // Patience is how many more seconds a batch of the class may stay open.
