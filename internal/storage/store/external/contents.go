@@ -130,7 +130,8 @@ func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	var later state
 	var tokens []store.Tokens
 	var rings []store.Keyring
-	seen, err := s.snapshot(ctx, readValue(&c.Index, `SELECT counter FROM state`),
+	// Otherwise rewriteKeyring could leave the backup with no keyring.
+	seen, err := s.snapshotPinning(ctx, []string{"keyring"}, readValue(&c.Index, `SELECT counter FROM state`),
 		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes), readUnfiledJobs(&c.Jobs),
 		readCatalog(&c.Catalog), readTokens(&tokens), readCached(&c.Cached), readKeyring(&rings))
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 )
 
@@ -110,5 +111,32 @@ func TestNoTablesFileKeepsAnEarlierKeyring(t *testing.T) {
 	must(admin.Exec(ctx, `COMMIT`))
 	if must(s.Keyring(ctx, store.Keyring{})); inFile("under no key") || !inFile("under a key") {
 		t.Error("the table's file has the earlier keyring, or lacks the present one")
+	}
+}
+
+// A table that is truncated during a snapshot looks empty in it, and each change of the keyring truncates its table.
+func TestABackupHasTheKeyringThoughItIsRewrittenMeanwhile(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	ctx, s := t.Context(), open(t, config)
+	want := must(s.Keyring(ctx, store.Keyring{ID: 1, Serial: 1, Wrapped: []byte("keys")}))
+	holder := must(pgx.Connect(ctx, config.External.Database))
+	defer holder.Close(ctx)
+	must(holder.Exec(ctx, `BEGIN; LOCK sliceproof.switches`)) // which the snapshot reads before the keyring
+	read := make(chan store.Keyring, 1)
+	go func() { read <- must(external.NewReader(s).Contents(ctx)).Keyring }()
+	eventually(t, "the snapshot waits", func() (waits bool) {
+		check(holder.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'sliceproof.switches'::regclass AND NOT granted)`).Scan(&waits))
+		return waits
+	})
+	execute(t, config, `DO $$ DECLARE kept bytea; BEGIN
+		LOCK sliceproof.keyring NOWAIT;
+		SELECT record INTO kept FROM sliceproof.keyring;
+		TRUNCATE sliceproof.keyring;
+		INSERT INTO sliceproof.keyring (record) VALUES (kept);
+		EXCEPTION WHEN lock_not_available THEN NULL; END $$`)
+	must(holder.Exec(ctx, `ROLLBACK`))
+	if got := <-read; !reflect.DeepEqual(got, want) {
+		t.Errorf("the backup has the keyring %+v", got)
 	}
 }

@@ -125,8 +125,13 @@ func (s *ledger) commit(ctx context.Context, seen postgres.Seen, f func(*txn) er
 }
 
 // snapshot makes the reads from one snapshot that may not be durable, and returns its state.
-func (s *ledger) snapshot(ctx context.Context, reads ...read) (now state, _ error) {
-	switch err := s.db.Snapshot(ctx, all(append(reads, readValue(&now, `SELECT record FROM state`)))); {
+func (s *ledger) snapshot(ctx context.Context, reads ...read) (state, error) {
+	return s.snapshotPinning(ctx, nil, reads...)
+}
+
+// snapshotPinning is snapshot, and keeps some tables from being truncated meanwhile.
+func (s *ledger) snapshotPinning(ctx context.Context, tables []string, reads ...read) (now state, _ error) {
+	switch err := s.db.Snapshot(ctx, all(append(reads, readValue(&now, `SELECT record FROM state`))), tables...); {
 	case err != nil:
 		return now, err
 	case now.Cluster != s.cluster:

@@ -284,18 +284,22 @@ func (db *DB) queueFlush(b *pgx.Batch, conn *pgxpool.Conn) (confirm func(ctx con
 }
 
 // Snapshot makes the reads from one snapshot, which holds up no transaction, and may not be durable.
-func (db *DB) Snapshot(ctx context.Context, reads func(*pgx.Batch)) error {
+// A table that is truncated after the snapshot began looks empty in it. So the pinned tables are locked against that first.
+func (db *DB) Snapshot(ctx context.Context, reads func(*pgx.Batch), pinned ...string) error {
 	conn, err := db.Pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Release()
-	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`)
-	if err != nil {
-		return err
+	begin := `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
+	for _, table := range pinned {
+		begin += `; LOCK ` + table + ` IN ACCESS SHARE MODE`
 	}
 	defer rollBack(ctx, conn)
+	if _, err := conn.Exec(ctx, begin); err != nil {
+		return err
+	}
 	var b pgx.Batch
 	reads(&b)
 	return conn.SendBatch(ctx, &b).Close()
