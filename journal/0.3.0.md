@@ -6,6 +6,7 @@ This page goes through the release's nine aims. The accounts of [the first](0.3.
 ## Wrong answers and losses
 
 **Holds.** No known bug loses data or gives a wrong answer. A prepared file's run equals its receipt in every bit, and the guards are gone. PostgreSQL has one strict rule.
+The last run of `make test` but one exposed [a backup of PostgreSQL that could lack the keyring](bugs/fixed/BK1-a-backup-could-lack-the-keyring.md). It is fixed, after the independent check and with no second reader.
 
 **Falls short.** A row of products and `Gelu` in floats costs 1.21 to 1.24 times 0.2.1's, which is within the noise of its limit of 1.25. Of four small classifiers two are six times cheaper, and two only twice.
 
