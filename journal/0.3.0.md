@@ -96,7 +96,8 @@ A newcomer repeated the drill from the guide, and all 3,156 results passed an au
 **`make check` has never run whole on one commit.** Its parts ran side by side on one machine, at different commits.
 
 - Several tests of the simulator pass by their one seed, such as `TestLiveNotesGoBeforeAFloodOfFiles`. Some rules of dispatch were narrowed until those tests passed. They should judge several seeds.
-- Looser tests: KN36's marked test tries 64 seeds and not 16, a new test of a first burst judges the median of seven, and a new test of a surge allows 2% to be refused. Every changed test of faults had a second reader.
+- Looser tests: KN36's marked test tries 64 seeds and not 16, a new test of a first burst judges the median of seven, and a new test of a surge allows 2% to be refused. Those three had no second reader, and the changed tests of real processes each had one.
+- The histories and the first checker play neither the relay nor `reasons=`. Each has a test of its own through a restore.
 - The wheel, the jar, the npm package, the image and the chart build, and the guides were followed from a fresh clone. The builds for macOS, arm64 and Windows were not run.
 - The pages on recovery, elections and admission were rewritten, and no newcomer has read them since.
 - Left: a misspelled field in `node.json` seems to be ignored. A relay took two minutes to exit after its token was revoked. With two of four stores down, `status` suggests a `store go-on` that refuses.
