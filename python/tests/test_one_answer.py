@@ -6,11 +6,9 @@ from unittest import mock
 import numpy as np
 import onnx
 from skl2onnx import to_onnx
-from sklearn.decomposition import PCA, TruncatedSVD
+from sklearn.decomposition import TruncatedSVD
 from sklearn.ensemble import GradientBoostingRegressor
-from sklearn.linear_model import Ridge
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import KBinsDiscretizer
 
 import sliceproof
 import test_fidelity
@@ -87,9 +85,10 @@ class ReadingTest(test_fidelity.FidelityTest):
         self.assertLess(report.outputs["y"].greatest, 1e-6)
 
     def test_a_large_share_is_refused_once(self) -> None:
-        """The last components of one-hot columns are only rounding, and each of them gets bins."""
-        x = f32(np.eye(4)[random.integers(0, 4, (500, 3))].reshape(-1, 12))
-        graph = to_onnx(make_pipeline(PCA(), KBinsDiscretizer(4, encode="onehot-dense", strategy="uniform"), Ridge()).fit(x[:100], normal(100)), x[:1])
+        """Large terms cancel, as in a component that has no variance. In whatever order float32 adds them, only its rounding is left."""
+        large = f32(random.uniform(1e4, 2e4, (500, 32)))
+        x = random.permuted(np.c_[large, -large, np.sign(normal(500, 1)) / 1024], axis=1)
+        graph = model("(float[N, 65] X) => (float[N, 1] y) { s = MatMul(X, w) y = Sign(s) }", w=np.ones((65, 1), f32))
         with self.assertRaisesRegex(sliceproof.Refused, r"rounding decides its outputs: \d+ of 400 samples.*no variance.*tolerance="):
             self.prepare(graph, {"X": x[100:]})
         self.assertFalse(self.out.exists())

@@ -35,7 +35,25 @@ class PipelinesTest(test_fidelity.FidelityTest):
         self.assertLess(self.disputed({"X": x[trained:]}, atol).mean(), 0.01)
 
     def test_trees_after_four_projections(self) -> None:
-        self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), StandardScaler(), PCA(), TruncatedSVD(2, random_state=0), PCA(), forest())
+        """Some rows lie exactly on a split, and each must take the side that the reference gives it: a sum, with the mean after it, rounds once.
+
+        The weights are drawn, since a PCA of whitened columns is whichever rotation the processor's rounding picks."""
+
+        def product(x: Array, w: Array, mean: Array | float = 0) -> Array:
+            return f32((x[:, :, None].astype(np.float64) * w).sum(1) - mean)
+
+        x = f32(random.integers(0, 10, (1000, 3)))
+        steps = make_pipeline(PCA(), StandardScaler(), PCA(), TruncatedSVD(2, random_state=0), PCA()).fit(x)
+        first, scaler, second, third, fourth = (step for _, step in steps.steps)
+        for step in first, second, third, fourth:
+            step.components_, step.mean_ = normal(*step.components_.shape), normal(step.n_features_in_)
+        scaler.mean_, scaler.scale_ = normal(3), 1 + abs(normal(3))
+        scaled = product(x - first.mean_, first.components_.T, scaler.mean_) * (1 / scaler.scale_)
+        projected = product(product(product(scaled - second.mean_, second.components_.T), third.components_.T, fourth.mean_), fourth.components_.T)
+        trees = forest().fit(projected[:400], normal(400))
+        graph = to_onnx(make_pipeline(steps, trees), x[:1])
+        self.prepare(graph, {"X": x[:100]})
+        np.testing.assert_allclose(self.last_outputs({"X": x[400:]}).ravel(), trees.predict(projected[400:]), 1e-5, 1e-5)
 
     def test_bins_between_two_layers(self) -> None:
         self.ordinary(random.integers(0, 10, (1000, 3)), PCA(), KBinsDiscretizer(30, encode="onehot-dense", quantile_method="linear"), Ridge())
