@@ -26,7 +26,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/release"
-	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -149,8 +148,9 @@ func TestEveryFeatureOutlastsARestoreOfAnOldBackup(t *testing.T) {
 			n.restored = true
 			n.startRefused(t)
 			n.stop(t)
-			newProtocol := receipt.Protocol > e2e.LastReleasedProtocol
-			n.checkFeatures(t, newProtocol, newProtocol)
+			n.Refused(t, "requests are open (3), and no version was changed. The release that accepted them can no longer use this storage", migrate)
+			n.Run(t, 0, nil, migrate, "--accept-loss")
+			n.checkFeatures(t, true, true)
 		})
 	}
 }

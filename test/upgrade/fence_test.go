@@ -23,10 +23,10 @@ import (
 // checkEarlierReleasesAreShutOut takes a stopped cluster. No store may run with one of them, and none of their commands may use a database.
 func checkEarlierReleasesAreShutOut(t *testing.T, n *e2e.Network) {
 	t.Helper()
-	for release, refusal := range map[string]string{"0.1.0": "must not run", "0.2.0": "has moved", "0.2.1": "has moved"} {
+	for release, refusal := range map[string]string{"0.1.0": "must not run", "0.2.0": "has moved", "0.2.1": "has moved", "0.3.0": "has moved"} {
 		old := &e2e.Network{Dir: n.Dir, Program: e2e.Release(t, release)}
 		if e2e.Must(deploy.LoadAdmin(n.Path("cluster"))).External != nil {
-			old.Refused(t, "run release 0.3.0 or later", migrate)
+			old.Refused(t, map[bool]string{false: "run release 0.3.0 or later", true: "a later release has migrated the storage"}[release == "0.3.0"], migrate)
 		}
 		for _, node := range e2e.Must(deploy.Load(n.Path("cluster"))).Nodes {
 			if node.Role != cluster.Store {

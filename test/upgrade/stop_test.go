@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -138,7 +139,7 @@ func upgrade(t *testing.T, n *e2e.Network, program string) (m migration) {
 
 func TestAnUpgradeWithOneStopUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.2.0", "0.2.1"} {
+	for _, release := range []string{"0.2.0", "0.2.1", "0.3.0"} {
 		t.Run(release, func(t *testing.T) {
 			onBothStorages(t, func(t *testing.T, storage string) { upgradeUnderLoad(t, release, storage) })
 		})
@@ -162,8 +163,10 @@ func upgradeUnderLoad(t *testing.T, release, storage string) {
 	defer stop()
 	c.awaitScores()
 	write(t, n.Path("checkpoint"), []byte(c.insist(200, "GET", "checkpoint", "")))
-	c.drain()
-	successor := upgrade(t, n, e2e.Binary()).Commitments[old]
+	if release != "0.3.0" { // whose open work outlasts the stop
+		c.drain()
+	}
+	successor := cmp.Or(upgrade(t, n, e2e.Binary()).Commitments[old], old)
 	c.awaitScores()
 	models := old + "," + successor + "," + publish(t, n, "other", 2)
 	stop()

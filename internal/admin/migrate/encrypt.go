@@ -57,7 +57,8 @@ func encryptFirstRelease(ctx context.Context, m *migration) error {
 	if needed && err == nil {
 		err = encryptSegments(ctx, m)
 	}
-	if err != nil || !needed && m.hasSchedulers() && m.found == store.Unnumbered {
+	completedEarlier := m.hasSchedulers() && (m.found == store.Unnumbered || m.found == store.FirstNumbered)
+	if err != nil || !needed && completedEarlier {
 		return err
 	}
 	if wrote, err := m.firstReleaseWrote(ctx); !wrote || err != nil {

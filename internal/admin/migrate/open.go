@@ -3,7 +3,7 @@ package migrate
 // This file decides the requests and the jobs that are open at the stop. Each is pinned to the version that was active when it was
 // accepted, so it can't pass to that version's successor. If this release can prove the version, the work stays open, and is proved
 // after the start. Otherwise only the earlier release could finish it. A failure spends an ID for good, so the migration then refuses,
-// unless the operator accepts that, or the earlier release can no longer run.
+// unless the operator accepts that in this very run, or no release could finish the work.
 
 import (
 	"cmp"
@@ -68,14 +68,19 @@ func (m *migration) listUnprovable(ctx context.Context) (work unprovable, _ erro
 	return work, nil
 }
 
-// checkDrained refuses while the earlier release could finish work that this one can't.
+// checkDrained comes before the earlier release is shut out, so that it can still finish the work.
 func checkDrained(ctx context.Context, m *migration) error {
-	if m.AcceptLoss || m.found >= store.Migrating {
-		return nil
-	}
 	work, err := m.listUnprovable(ctx)
 	if err != nil {
 		return err
+	}
+	return m.checkConsent(ctx, work)
+}
+
+// checkConsent refuses while an earlier release could finish work that this one can't.
+func (m *migration) checkConsent(ctx context.Context, work unprovable) error {
+	if m.AcceptLoss {
+		return nil
 	}
 	open := len(work.requests)
 	for _, job := range work.jobs {
@@ -86,16 +91,23 @@ func checkDrained(ctx context.Context, m *migration) error {
 	} else if encrypted { // so release 0.1.0 can't run
 		open -= work.ofFirstRelease
 	}
-	if open > 0 {
-		return fmt.Errorf("requests are open (%d), and no version was changed. Start the nodes with the release that accepted them, "+
-			"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again. "+
-			"Or add --accept-loss to fail them, so that their tenants must send them again under new IDs", open)
+	if open == 0 {
+		return nil
 	}
-	return nil
+	remedy := "Start the nodes with the release that accepted them"
+	if shutOut := max(m.found, m.report.Format) != store.Unnumbered; shutOut {
+		remedy = "The release that accepted them can no longer use this storage. With that release, restore its backup and start the nodes"
+	}
+	return fmt.Errorf("requests are open (%d), and no version was changed. %s, "+
+		"send nothing new, wait until `sliceproof status` shows none waiting, stop the nodes, and run this again. "+
+		"Or add --accept-loss to fail them, so that their tenants must send them again under new IDs", open, remedy)
 }
 
 func failUnprovableWork(ctx context.Context, m *migration) error {
 	work, err := m.listUnprovable(ctx)
+	if err == nil {
+		err = m.checkConsent(ctx, work) // since a gateway that checkStopped could not reach may have accepted more
+	}
 	if err != nil {
 		return err
 	}

@@ -13,9 +13,9 @@ import (
 
 const (
 	// Current is this binary's release. It is also that of python/pyproject.toml, web/npm/package.json and the chart, and the first in CHANGELOG.md.
-	Current = "0.3.0"
+	Current = "0.3.1"
 	// Oldest is the first release whose nodes may run beside this one's.
-	Oldest = "0.3.0"
+	Oldest = "0.3.1"
 	// Span is what a node tells its peers of both.
 	Span = Oldest + " " + Current
 	// Silent is the only release that tells them nothing.

@@ -17,10 +17,12 @@ type Format int
 const (
 	// Unnumbered is the format of the releases before 0.3.0.
 	Unnumbered Format = 0
+	// FirstNumbered is the format of release 0.3.0. The one below it is that release's Migrating.
+	FirstNumbered Format = 2
 	// Migrating is the format of a ledger in which this release has written, and which no node may use yet.
 	Migrating = CurrentFormat - 1
 	// CurrentFormat is the only format that this release's gateways and schedulers use.
-	CurrentFormat Format = 2
+	CurrentFormat Format = 4
 )
 
 // ErrFormat means that the storage is not of the CurrentFormat. It comes with ErrUnavailable.

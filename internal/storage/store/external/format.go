@@ -18,9 +18,9 @@ import (
 
 const fenceText = "the storage has been migrated: run release 0.3.0 or later"
 
-// lastUnnumbered is the last change of the tables that the releases before 0.3.0 can use. The later changes are made only once
-// those releases are shut out.
-const lastUnnumbered = 10
+// These are the last changes of the tables that the releases before 0.3.0 can use, and that 0.3.0 can. The later changes are made only
+// once those releases are shut out.
+const lastUnnumbered, lastOfFirstNumbered = 10, 14
 
 func (s *state) setFormat(f store.Format) {
 	if s.Format = f; f != store.Unnumbered {

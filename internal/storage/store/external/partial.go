@@ -41,14 +41,16 @@ const (
 	lacksUsage = `NOT EXISTS (SELECT FROM usage) AND (EXISTS (SELECT FROM tallies) OR ` + expiredSegment + ` > 0)`
 )
 
-// indexes is how many the migrations make, and unnumberedIndexes is how many those up to lastUnnumbered do.
-const indexes, unnumberedIndexes = 26, 24
+// indexes is how many the migrations make. The other two count those up to lastUnnumbered and lastOfFirstNumbered.
+const indexes, unnumberedIndexes, firstNumberedIndexes = 26, 24, 26
 
 // checkSchema refuses a database that lacks what a dump has last. Its transactions would fail, or take very long.
 func checkSchema(ctx context.Context, conn *pgx.Conn, version int64) error {
 	whole, least := false, indexes
 	if version <= lastUnnumbered {
 		least = unnumberedIndexes
+	} else if version <= lastOfFirstNumbered {
+		least = firstNumberedIndexes
 	}
 	err := conn.QueryRow(ctx, `SELECT (SELECT count(*) FROM pg_indexes WHERE schemaname = 'sliceproof') >= $1`, least).Scan(&whole)
 	if err == nil && !whole {

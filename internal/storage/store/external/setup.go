@@ -159,6 +159,8 @@ func (s *ledger) migrate(ctx context.Context, conn *pgx.Conn, first state) (vers
 	switch err = conn.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&found); {
 	case err == nil && found.Format == store.Unnumbered:
 		_, err = migrator.UpTo(ctx, lastUnnumbered)
+	case err == nil && found.Format < store.Migrating:
+		_, err = migrator.UpTo(ctx, lastOfFirstNumbered)
 	case err == nil || isEmpty(err):
 		_, err = migrator.Up(ctx)
 	}

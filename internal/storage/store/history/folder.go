@@ -56,8 +56,8 @@ type Manifest struct {
 }
 
 const (
-	// version is 2 since the state has a store.Format, which earlier releases would pass over. Version 1 is read alike.
-	version      = 2
+	// version rises with store.CurrentFormat, since an earlier release would pass over what it does not know. All versions are read alike.
+	version      = 3
 	manifestName = "manifest"
 )
 

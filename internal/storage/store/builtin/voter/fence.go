@@ -1,10 +1,10 @@
 package voter
 
-// An earlier release must not run on a state that has a store.Format. It would pass over what it does not know, and take a state that it
-// can't read for a lost one. Earlier releases refuse only the folder of a sealed store, so the fence looks like a seal to each of them:
-// 0.1.0 and 0.2.0 refuse anything with the name movedName, and 0.2.1 a file with the name sealedName.
+// An earlier release must not run on a state of this release's store.Format. It would pass over what it does not know, and take a state
+// that it can't read for a lost one. Earlier releases refuse only the folder of a sealed store, so the fence looks like a seal to each of
+// them: it has both of a seal's files, with a text that they don't know.
 //
-// A real seal has a file as movedName, or none. So no damage to one of the fence's two parts can turn the fence into a seal.
+// Either file's text shows the fence, so no damage to one of them can turn the fence into a seal.
 
 import (
 	"os"
@@ -16,13 +16,18 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 )
 
-const fenceText = `This store has not moved, and is not sealed. Its data is in the format of release 0.3.0 or later.
+const fenceText = `This store has not moved, and is not sealed. Its data is in the format of release 0.3.1 or later.
+The files "sealed" and "moved-to-external-storage" keep earlier releases from running on it. Don't delete them.
+`
+
+// firstFenceText is in the file sealedName of release 0.3.0's fence, whose movedName is a folder.
+const firstFenceText = `This store has not moved, and is not sealed. Its data is in the format of release 0.3.0 or later.
 The file "sealed" and the folder "moved-to-external-storage" keep earlier releases from running on it. Don't delete them.
 `
 
 // fence shuts earlier releases out, if a state that the disk holds or is about to hold calls for that.
 func (d *Disk) fence(m state.Meta) error {
-	if m.Format == store.Unnumbered || d.fenced.Load() {
+	if m.Format < store.Migrating || d.fenced.Load() {
 		return nil
 	}
 	err := Fence(filepath.Dir(d.dir))
@@ -37,26 +42,35 @@ var fencing sync.Mutex
 func Fence(data string) error {
 	fencing.Lock()
 	defer fencing.Unlock()
-	if err := durable.MakeDir(filepath.Join(data, movedName)); err != nil {
-		return err
-	}
-	for _, path := range []string{filepath.Join(data, movedName, "README"), filepath.Join(data, sealedName)} {
-		if !hasFenceText(path) {
-			if err := durable.WriteFile(path, []byte(fenceText)); err != nil {
+	for _, name := range []string{sealedName, movedName} {
+		path := filepath.Join(data, name)
+		if hasText(path, fenceText) {
+			continue
+		}
+		if isFolder(path) {
+			if err := os.RemoveAll(path); err != nil {
 				return err
 			}
+		}
+		if err := durable.WriteFile(path, []byte(fenceText)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func hasFenceText(path string) bool {
+func hasText(path, want string) bool {
 	text, _ := os.ReadFile(path)
-	return string(text) == fenceText
+	return string(text) == want
 }
 
-// isFenced reports whether a data folder has either part of the fence.
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// isFenced reports whether a data folder has either part of a fence.
 func isFenced(data string) bool {
-	moved, err := os.Stat(filepath.Join(data, movedName))
-	return err == nil && moved.IsDir() || hasFenceText(filepath.Join(data, sealedName))
+	sealed, moved := filepath.Join(data, sealedName), filepath.Join(data, movedName)
+	return hasText(sealed, fenceText) || hasText(moved, fenceText) || hasText(sealed, firstFenceText) || isFolder(moved)
 }
