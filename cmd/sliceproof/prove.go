@@ -49,7 +49,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	}
 	// Read the requests first, so that a bad one is refused before the slow compilation.
 	ports := receipt.PortsCard(m.Inputs, m.Outputs)
-	lines, err := c.readRequests(c.Requests, ports, !c.NoSalt)
+	lines, err := c.readRequests(c.Requests, ports, keep{bare: !c.NoSalt})
 	if err != nil {
 		return err
 	}

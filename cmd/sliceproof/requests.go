@@ -17,10 +17,17 @@ import (
 
 // A requestLine is one request of a file, ready to be proved.
 type requestLine struct {
-	number int // from 0: its line, or in a table its row
-	id     string
-	claim  receipt.Claim
-	bare   *receipt.Request // if it has no salt, and is to be given one
+	number  int // from 0: its line, or in a table its row
+	id      string
+	claim   receipt.Claim
+	bare    *receipt.Request // if it has no salt, and is to be given one
+	refusal string           // why the card refuses the request, which then has no claim
+}
+
+// keep says what readRequests keeps besides the claims.
+type keep struct {
+	bare    bool // each request that has no salt
+	refused bool // a line for each request that the card refuses, which is otherwise an error
 }
 
 // A lineError refuses the request on a line, counted from 1 as editors do.
@@ -30,7 +37,7 @@ type lineError struct {
 }
 
 // readRequests quantizes the requests of a table, or of a file that has one on each line.
-func (f tableFlags) readRequests(path string, card *receipt.Card, keepBare bool) (lines []requestLine, _ error) {
+func (f tableFlags) readRequests(path string, card *receipt.Card, kept keep) (lines []requestLine, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -38,11 +45,14 @@ func (f tableFlags) readRequests(path string, card *receipt.Card, keepBare bool)
 	defer file.Close()
 	add := func(number, line int, request *receipt.Request) error {
 		claim, err := card.Quantize(request)
-		if err != nil {
+		if err != nil && !kept.refused {
 			return &lineError{line, err}
 		}
 		lines = append(lines, requestLine{number: number, id: cmp.Or(request.ID, strconv.Itoa(number)), claim: claim})
-		if keepBare && len(request.Salt) == 0 {
+		if err != nil {
+			lines[len(lines)-1].refusal = err.Error()
+		}
+		if kept.bare && len(request.Salt) == 0 {
 			lines[len(lines)-1].bare = request
 		}
 		return nil

@@ -20,6 +20,9 @@ type runCmd struct {
 	// Published gains nothing that has a figure. It is off so that nobody approves such a file by its outputs. Turn it on
 	// to replay an old version. See the page of ZK1 in journal/bugs/fixed.
 	Published bool `help:"Run a version that an earlier release published, even if this one would refuse to."`
+	// ListRefusals is for prepare, which must learn which of many requests a file refuses, and would otherwise import the
+	// file again for each. It is off because a refused line is a user's mistake. See journal/one-comparison.md.
+	ListRefusals bool `hidden:"" help:"Give a request that the card refuses a result that says why, and go on."`
 	columnsFlag
 	tableFlags
 }
@@ -31,6 +34,7 @@ type unprovedResult struct {
 	Outputs         []receipt.Tensor    `json:"outputs"`
 	TopReasons      []receipt.Reason    `json:"top_reasons,omitzero"`
 	Saturated       receipt.Saturations `json:"saturated,omitempty"`
+	Refusal         string              `json:"refusal,omitempty"` // only with ListRefusals
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
@@ -39,7 +43,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	card := receipt.PortsCard(m.Inputs, m.Outputs)
-	lines, err := c.readRequests(c.Requests, card, false)
+	lines, err := c.readRequests(c.Requests, card, keep{refused: c.ListRefusals})
 	if err != nil {
 		return err
 	}
@@ -49,14 +53,25 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		inputs := make([][]byte, len(batch))
-		for k, line := range batch {
-			inputs[k] = line.claim.Codes
+		var inputs [][]byte
+		for _, line := range batch {
+			if line.refusal == "" {
+				inputs = append(inputs, line.claim.Codes)
+			}
 		}
-		for k, codes := range m.Run(inputs) {
-			batch[k].claim.Saturated = append(batch[k].claim.Saturated, card.Saturated(codes)...)
-			outputs := card.Dequantize(codes)
-			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), outputs, card.TopReasons(outputs), batch[k].claim.Saturated}
+		var answers [][]byte
+		if len(inputs) > 0 {
+			answers = m.Run(inputs)
+		}
+		for k := range batch {
+			line := &batch[k]
+			result := unprovedResult{ID: line.id, Refusal: line.refusal}
+			if line.refusal == "" {
+				line.claim.Saturated = append(line.claim.Saturated, card.Saturated(answers[0])...)
+				result.InputCommitment, result.Saturated = line.claim.Commitment(), line.claim.Saturated
+				result.Outputs, answers = card.Dequantize(answers[0]), answers[1:]
+				result.TopReasons = card.TopReasons(result.Outputs)
+			}
 			if con.json {
 				results = append(results, result)
 			} else if err := json.NewEncoder(con.stdout).Encode(result); err != nil {

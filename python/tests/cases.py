@@ -18,6 +18,7 @@ Case = tuple[onnx.ModelProto, Callable[[int], Rows], Rows | None]  # a model, wh
 
 random = np.random.default_rng(0)
 f32 = np.float32
+TIES = 0.25  # a tolerance for models of few distinct values, many of whose requests lie exactly on a jump
 CASES: dict[str, Callable[[], Case]] = {}
 
 

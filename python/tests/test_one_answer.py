@@ -73,7 +73,9 @@ class ReadingTest(test_fidelity.FidelityTest):
     def test_it_counts_labels_too(self) -> None:
         graph = model("(float[N, 1] x) => (bool[N, 1] y) { s = Sigmoid(x) y = Less(s, tiny) }", tiny=1e-7)
         samples = {"x": f32(np.linspace(-19, 19, 1000))[:, None]}
-        report = self.prepare(graph, samples, tolerance=1e-4)
+        with self.assertRaisesRegex(sliceproof.Refused, r"rounding decides its outputs: \d+ of 1000 samples"):
+            self.prepare(graph, samples, tolerance=1e-4)
+        report = self.prepare(graph, samples)
         differing = (self.last_outputs(samples) != self.of_original(test_fidelity.session(graph, 1), samples)).sum()
         self.assertTrue(report.differing == differing > 0)
 

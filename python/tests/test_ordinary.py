@@ -15,7 +15,7 @@ import sliceproof
 import test_fidelity
 import test_labels
 import test_prepare
-from cases import f32, model, normal, random
+from cases import TIES, f32, model, normal, random
 
 
 class OrdinaryTest(test_fidelity.FidelityTest):
@@ -72,7 +72,7 @@ class OrdinaryTest(test_fidelity.FidelityTest):
         """Returns the share of new rows whose results are not the original's, in float32 or in doubles."""
         steps = steps or (StandardScaler(), PCA())
         fitted = make_pipeline(*steps, RandomForestRegressor(20, max_depth=10, random_state=0)).fit(x[:400], normal(400))
-        self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]})
+        self.prepare(to_onnx(fitted, x[:1]), {"X": x[:100]}, tolerance=TIES)
         return self.disputed({"X": x[400:]}, 1e-5).mean()
 
     def test_trees_after_two_projections_are_right(self) -> None:

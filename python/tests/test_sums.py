@@ -15,7 +15,7 @@ from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import KBinsDiscretizer, PowerTransformer, StandardScaler
 
 import test_fidelity
-from cases import Array, f32, model, normal, random
+from cases import TIES, Array, f32, model, normal, random
 
 
 def forest() -> RandomForestRegressor:
@@ -28,10 +28,10 @@ def years(columns: int) -> Array:
 
 class PipelinesTest(test_fidelity.FidelityTest):
     def ordinary(self, x: Array, *steps: Any, y: Array | None = None, trained: int = 400, atol: float = 1e-5, **options: Any) -> None:
-        """Holds all but a few new rows to the original, in float32 or in doubles."""
+        """Holds all but a few new rows to the original, in float32 or in doubles. The float32 run alone differs on up to a tenth."""
         x = f32(x)
         fitted = make_pipeline(*steps).fit(x[:trained], normal(trained) if y is None else y[:trained])
-        self.prepare(to_onnx(fitted, x[:1], options=options or None), {"X": x[:100]})
+        self.prepare(to_onnx(fitted, x[:1], options=options or None), {"X": x[:100]}, tolerance=TIES)
         self.assertLess(self.disputed({"X": x[trained:]}, atol).mean(), 0.01)
 
     def test_trees_after_four_projections(self) -> None:
@@ -52,7 +52,7 @@ class PipelinesTest(test_fidelity.FidelityTest):
         projected = product(product(product(scaled - second.mean_, second.components_.T), third.components_.T, fourth.mean_), fourth.components_.T)
         trees = forest().fit(projected[:400], normal(400))
         graph = to_onnx(make_pipeline(steps, trees), x[:1])
-        self.prepare(graph, {"X": x[:100]})
+        self.prepare(graph, {"X": x[:100]}, tolerance=TIES)
         np.testing.assert_allclose(self.last_outputs({"X": x[400:]}).ravel(), trees.predict(projected[400:]), 1e-5, 1e-5)
 
     def test_bins_between_two_layers(self) -> None:
@@ -85,7 +85,7 @@ class PipelinesTest(test_fidelity.FidelityTest):
     def test_neighbours_in_three_hundred_columns(self) -> None:
         """Many distances tie, so the float32 run differs from one of ONNX Runtime's settings to another. The judge is NumPy's."""
         x, y = f32(random.poisson(0.3, (160, 300)) / 10), normal(60)
-        self.prepare(to_onnx(KNeighborsRegressor().fit(x[:60], y), x[:1]), {"X": x[60:]})
+        self.prepare(to_onnx(KNeighborsRegressor().fit(x[:60], y), x[:1]), {"X": x[60:]}, tolerance=TIES)
         distances = np.sqrt(f32(np.square(x[60:, None] - x[:60]).sum(2, np.float64)))
         nearest = distances.argsort(1, kind="stable")[:, :5]
         np.testing.assert_allclose(self.last_outputs({"X": x[60:]}).ravel(), y[nearest].mean(1), 1e-5, 1e-6)
@@ -99,7 +99,7 @@ class PipelinesTest(test_fidelity.FidelityTest):
 
     def test_auto_keeps_in_floats_what_no_precision_can_hold(self) -> None:
         x = f32(years(4))
-        self.assertIsNone(self.prepare(to_onnx(KMeans(5, random_state=0).fit(x), x[:1]), {"X": x[:100]}, bits="auto").bits)
+        self.assertIsNone(self.prepare(to_onnx(KMeans(5, random_state=0).fit(x), x[:1]), {"X": x[:100]}, bits="auto", tolerance=0.05).bits)
         self.assertFalse(self.disputed({"X": x[100:200]}, 1e-3).any())
 
     def test_a_year_before_a_wide_projection(self) -> None:

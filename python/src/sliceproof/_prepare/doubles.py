@@ -8,7 +8,7 @@ that moves the original's own output about as far.
 This file knows nothing of the plain graph, and so shares none of its misreadings.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -33,7 +33,6 @@ _IN_FLOATS = {
 _WITH_BODIES = {"Scan", "Loop", "If"}  # Their bodies stay as they are, and only their results are shaken.
 # A few units of each type's last place. A card's Exp of doubles has some 42 bits.
 _LAST_BITS: dict[int, float] = {TensorProto.FLOAT16: 2.0**-10, TensorProto.FLOAT: 2.0**-22, TensorProto.DOUBLE: 2.0**-42}
-_RUNS = 32  # A tie stays on its side in all of them once in some billions.
 
 
 class InDoubles:
@@ -92,6 +91,18 @@ class InDoubles:
         return f"sliceproof/doubles/{self._count}"
 
 
+def shaken(model: onnx.ModelProto) -> Callable[[Mapping[str, Array]], list[Any]]:
+    """Returns the run of a shaken copy. The copy is made only once it is needed, and anew for requests of other shapes."""
+    copies: dict[tuple[tuple[int, ...], ...], InDoubles] = {}
+
+    def run(feeds: Mapping[str, Array]) -> list[Any]:
+        if (shapes := tuple(x.shape for x in feeds.values())) not in copies:
+            copies[shapes] = InDoubles(model, feeds, is_shaken=True)
+        return copies[shapes].run(None, feeds)
+
+    return run
+
+
 def _floats(model: onnx.ModelProto, example: Mapping[str, Array]) -> dict[str, tuple[int, tuple[int, ...]]]:
     """Gives the type and the shape of each value of floats. It runs the model, since ONNX's inference leaves many unknown."""
     probe = onnx.ModelProto()
@@ -113,18 +124,3 @@ def distances(a: Array, b: Array) -> Array:
     else:
         gaps = a.astype(str) != b.reshape(a.shape).astype(a.dtype).astype(str)
     return np.asarray(gaps.reshape(len(a), -1).max(1), np.float64)
-
-
-def explained(original: list[Array], proved: list[Array], rerun: Callable[[Array], list[Array]]) -> Iterator[list[Array]]:
-    """Yields the original's outputs after each further run, with the proved ones in their place wherever last bits explain the difference.
-
-    rerun runs a shaken copy on some of the rows."""
-    outputs = [y.copy() for y in original]
-    for _ in range(_RUNS):
-        gaps = [distances(theirs, ours) for theirs, ours in zip(outputs, proved, strict=True)]
-        if not (rows := np.flatnonzero(np.any(gaps, 0))).size:
-            return
-        for y, first, ours, again, gap in zip(outputs, original, proved, rerun(rows), gaps, strict=True):
-            moved = rows[2 * distances(first[rows], again) >= gap[rows]]
-            y[moved] = ours.reshape(y.shape)[moved]
-        yield outputs

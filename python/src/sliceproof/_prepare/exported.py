@@ -1,7 +1,8 @@
 """Preparing trees or a quantized model that sliceproof takes as it was exported. The new file is that model's exact form."""
 
+import functools
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,10 +11,11 @@ import onnx
 from numpy.typing import ArrayLike
 
 from .. import _models, _program
-from . import ports
+from . import doubles, made, ports
+from .comparison import Kind, OfSpread, Trials, compare
 from .graph import Array, Unsupported
-from .preparation import Rejected, run_file
-from .report import MAX_OF_ORIGINAL_SPREAD, Report, compare, misses
+from .preparation import Rejected, Request, repeated
+from .report import MAX_OF_ORIGINAL_SPREAD, Report
 from .writer import session
 
 _MAX_TRIED = 2000
@@ -48,25 +50,26 @@ def prepare(
         return None
     inputs = [ports.read_input(value, samples)[0] for value in ports.declared_inputs(model)]
     tried = np.sort(np.random.default_rng(0).permutation(min(len(x.samples) for x in inputs))[:_MAX_TRIED])
-    requests = {f"sample-{row}": {x.value.name: x.samples[row, ...] for x in inputs} for row in tried}
-    path, names = save(model), [value.name for value in model.graph.output]
+    requests = [{x.value.name: x.samples[row, ...] for x in inputs} for row in tried]
+    path, names, copies = save(model), [value.name for value in model.graph.output], inputs[0].fixed_batch
+    runtime = functools.cache(lambda: session(model, 1))
+
+    def answer(run: Callable[[Request], Sequence[Any]], request: Request) -> list[Array]:
+        outputs = [_values(model, y) for y in run(repeated(request, copies))]
+        return [y[: y.size // copies] for y in outputs]
+
+    original = functools.partial(answer, lambda feeds: runtime().run(None, feeds))
+    groups, known = [Trials.of("samples", Kind.SAMPLES, requests, original)], None if labels is None else np.asarray(labels).reshape(-1)[tried]
     try:
-        proved = run_file(path, requests, names)
+        if _has_trees(model):
+            groups += made.around(requests, model, _MAX_TRIED, True, original)
+            verdict = compare(path, groups, names, OfSpread(tolerance), labels=known, shaken=functools.partial(answer, doubles.shaken(model)))
+        else:  # A code that a last bit has moved spreads through a quantized model's later layers.
+            verdict = compare(path, groups, names, OfSpread(max(tolerance, MAX_OF_ORIGINAL_SPREAD), np.inf, is_quantized=True), labels=known)
     except Rejected:
         return None
-
-    original, copies = session(model, 1), inputs[0].fixed_batch
-    runs = [original.run(None, {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in request.items()}) for request in requests.values()]
-    known = None if labels is None else np.asarray(labels).reshape(-1)[tried]
-    measured = {}
-    for name, ours, theirs in zip(names, proved.outputs, zip(*runs, strict=True), strict=True):
-        expected = np.stack([_values(model, y)[: ours[0].size] for y in theirs])
-        measured[name] = compare(expected.reshape(ours.shape), ours, known)
-    # A code that a last bit has moved spreads through a quantized model's later layers.
-    if missed := misses(measured, tolerance if _has_trees(model) else max(tolerance, MAX_OF_ORIGINAL_SPREAD)):
-        raise Unsupported(f"last bits decide its outputs. {'; '.join(missed)}. A greater tolerance= writes the file anyway")
     make_exact(path)
-    return _Report(measured, None, 0, len(tried), saturated=int(proved.marked.sum()), row_cost=proved.row_cost)
+    return _Report(verdict.outputs, None, 0, len(tried), saturated=int(verdict.marked.sum()), row_cost=verdict.row_cost, differing=verdict.differing)
 
 
 def _values(model: onnx.ModelProto, output: Any) -> Array:

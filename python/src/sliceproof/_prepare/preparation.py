@@ -5,7 +5,7 @@ import functools
 import json
 import os
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -25,6 +25,17 @@ from .writer import Program, session
 
 # A pass takes a plain graph and the samples of its inputs, and returns the results and their guards.
 Lowering = Callable[[Plain, Mapping[Tensor, Array]], tuple[list[Tensor], list[Tensor]]]
+Request = Mapping[str, Array]  # a tensor for each input
+
+
+@dataclass
+class Result:
+    """What a file makes of one request."""
+
+    outputs: list[Array]
+    is_marked: bool = False  # as saturated, for more than an unknown category
+    has_unknown: bool = False  # category
+    refusal: str = ""  # why the request has no outputs
 
 
 @dataclass
@@ -49,9 +60,9 @@ class Preparation:
         self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
         if self.rows < 2 or any(len(x.samples) != self.rows for x in self.inputs):
             raise ValueError("samples must have the same number of rows for each input, and at least two")
-        self._labels = None if labels is None else np.asarray(labels).reshape(-1)
-        if self._labels is not None and len(self._labels) != self.rows:
-            raise ValueError(f"there are {len(self._labels)} labels for {self.rows} samples")
+        self.labels = None if labels is None else np.asarray(labels).reshape(-1)
+        if self.labels is not None and len(self.labels) != self.rows:
+            raise ValueError(f"there are {len(self.labels)} labels for {self.rows} samples")
         load = functools.cache(lambda: _loaded(model))  # That is slow for a large model, which may be refused first.
         if any(len(ways) > 1 for ways in choices) and load():
             self.inputs = layout.choose(model, load(), choices)
@@ -79,19 +90,17 @@ class Preparation:
         other.inputs = [replace(x, samples=np.stack(rows)) for x, rows in zip(self.inputs, zip(*requests, strict=True), strict=True)]
         return other
 
-    def feeds(self, row: int, copies: int = 1) -> dict[str, Array]:
-        request = {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
-        return {name: np.repeat(x, copies, 0) for name, x in request.items()} if copies > 1 else request
+    def feeds(self, row: int) -> dict[str, Array]:
+        return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
+
+    def answer(self, run: Callable[[Request], Sequence[Any]], request: Request, copies: int = 1) -> list[Array]:
+        """Returns the outputs of a run in ONNX Runtime. A fixed batch is filled with copies of the request."""
+        ys = map(ports.as_array, run(repeated(request, copies)), self.results)
+        return [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes, strict=True)]
 
     def run(self, runner: Any, rows: Array, copies: int = 1) -> list[Array]:
-        """Runs a file in ONNX Runtime, one request at a time. A fixed batch is filled with copies of it."""
-        outputs = []
-        for row in rows:
-            ys = map(ports.as_array, runner.run(None, self.feeds(row, copies)), self.results)
-            outputs.append(
-                [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes, strict=True)]
-            )
-        return [np.stack(values) for values in zip(*outputs, strict=True)]
+        answers = (self.answer(functools.partial(runner.run, None), self.feeds(row), copies) for row in rows)
+        return [np.stack(values) for values in zip(*answers, strict=True)]
 
     def of_original(self, rows: Array) -> list[Array]:
         try:
@@ -130,29 +139,44 @@ class Preparation:
                         raise ValueError(f"the sample {place} is NaN, and the model does not impute it")
 
     def accuracies(self, expected: list[Array], outputs: list[Array], rows: Array) -> dict[str, Accuracy]:
-        labels = None if self._labels is None else self._labels[rows]
+        labels = None if self.labels is None else self.labels[rows]
         return {value.name: compare(x, y.reshape(x.shape), labels) for value, x, y in zip(self.outputs, expected, outputs, strict=True)}
 
     def proved(self, path: Path, rows: Array) -> Proved:
         return run_file(path, {f"sample-{row}": self.feeds(row) for row in rows}, [value.name for value in self.outputs])
 
 
-def run_file(path: Path, requests: Mapping[str, dict[str, Array]], names: Sequence[str]) -> Proved:
-    """Returns the outputs of some names, for requests that are given by their IDs."""
+def repeated(request: Request, copies: int) -> dict[str, Array]:
+    return {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in request.items()}
+
+
+def run_each(path: Path, requests: Iterable[Request], names: Sequence[str]) -> tuple[list[Result], float]:
+    """Returns each request's outputs of some names, and a row's cost."""
     with tempfile.TemporaryDirectory() as folder:
         lines = Path(folder, "requests.jsonl")
-        with lines.open("w") as file:
-            for name, feeds in requests.items():
-                request = {"id": name, "inputs": _tensors.to_tensors(feeds)}
-                print(json.dumps(request), file=file)
-        answer = _program.run(["model", "run", str(path), "--requests", str(lines)], {})
+        lines.write_text("".join(json.dumps({"inputs": _tensors.to_tensors(dict(request))}) + "\n" for request in requests))
+        answer = _program.run(["model", "run", str(path), "--requests", str(lines), "--list-refusals"], {})
     if "error" in answer:
         reason = answer["error"].removeprefix(f"{path}: ").removeprefix(f"{folder}{os.sep}")
         raise Rejected(f"sliceproof refuses the prepared file: {reason}")
-    results = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
-    outputs = [np.stack([result[name] for result in results]) for name in names]
-    marked = [any(not value.get("unknown") for value in result.get("saturated", [])) for result in answer["results"]]
-    return Proved(outputs, np.array(marked), answer["row_core_seconds"])
+
+    def read(result: Mapping[str, Any]) -> Result:
+        if "refusal" in result:
+            return Result([], refusal=result["refusal"])
+        outputs, unknown = _tensors.from_tensors(result["outputs"]), [bool(value.get("unknown")) for value in result.get("saturated", [])]
+        return Result([outputs[name] for name in names], not all(unknown), any(unknown))
+
+    return list(map(read, answer["results"])), answer["row_core_seconds"]
+
+
+def run_file(path: Path, requests: Mapping[str, dict[str, Array]], names: Sequence[str]) -> Proved:
+    """Is run_each for requests that the file must take, which are given by their names."""
+    results, row_cost = run_each(path, requests.values(), names)
+    for name, result in zip(requests, results, strict=True):
+        if result.refusal:
+            raise Rejected(f"the new file refuses {name}: {result.refusal}")
+    outputs = [np.stack(y) for y in zip(*(result.outputs for result in results), strict=True)]
+    return Proved(outputs, np.array([result.is_marked for result in results]), row_cost)
 
 
 class Rejected(Unsupported):

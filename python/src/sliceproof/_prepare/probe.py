@@ -12,7 +12,7 @@ import numpy as np
 from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  # type: ignore[import-untyped]
 
 from .graph import Array
-from .preparation import Preparation, Proved, Rejected
+from .preparation import Preparation, Proved, run_each
 from .report import MAX_COLUMNS
 from .writer import session
 
@@ -71,14 +71,8 @@ class Probe:
         return _worst((self._miss([y[k] for y in proved.outputs], [y[k : k + 1] for y in expected]) for k in np.flatnonzero(~proved.marked)), limit)
 
     def _confirmed(self, p: Preparation, path: Path, rows: Array) -> Iterator[Miss]:
-        try:
-            proved = p.proved(path, rows) if rows.size else None
-        except Rejected:  # The card refuses one of them.
-            for half in np.array_split(rows, 2) if rows.size > 1 else []:
-                yield from self._confirmed(p, path, half)
-            return
-        if proved:
-            yield from (self._miss([y[k] for y in proved.outputs], self._tried[rows[k]][1]) for k in np.flatnonzero(~proved.marked))
+        results, _ = run_each(path, map(p.feeds, rows), [value.name for value in p.outputs]) if rows.size else ([], 0)
+        return (self._miss(each.outputs, self._tried[row][1]) for row, each in zip(rows, results, strict=True) if not each.refusal and not each.is_marked)
 
     def _miss(self, outputs: list[Array], expected: list[Array]) -> Miss:
         misses = []
