@@ -288,7 +288,12 @@ func (c *Client) ListJobs(ctx context.Context) iter.Seq2[JobStatus, error] {
 
 // CancelJob fails the lines of a job that have not started.
 func (c *Client) CancelJob(ctx context.Context, id string) (JobStatus, error) {
-	return c.callJob(ctx, http.MethodPost, id, "/cancel")
+	// A gateway that has fallen silent may yet act on the call. So the call says which job it means, and spares a later job of that name.
+	job, err := c.JobStatus(ctx, id)
+	if err != nil {
+		return job, err
+	}
+	return c.callJob(ctx, http.MethodPost, id, "/cancel?accepted="+job.Accepted.UTC().Format(time.RFC3339Nano))
 }
 
 func (c *Client) callJob(ctx context.Context, method, id, suffix string) (JobStatus, error) {

@@ -238,7 +238,7 @@ func (m *migration) encryptModel(ctx context.Context, catalog *store.Catalog, ve
 	if life.Floor == 0 && catalog.NamesOf(version) != nil {
 		onnx, _, err := m.readWeights(ctx, version)
 		if life.Serial = max(life.Serial, 1); err == nil { // which gives the new pieces other names
-			err = m.vault.ChangeLife(ctx, version, life)
+			err = m.vault.ChangeLife(ctx, store.LifeChange{Model: version, Next: life})
 		}
 		if err == nil {
 			err = modelfile.PutFrom(ctx, m.vault, version, onnx, func(io.Writer) error { return nil })
@@ -253,7 +253,7 @@ func (m *migration) encryptModel(ctx context.Context, catalog *store.Catalog, ve
 	if life.Floor == 0 {
 		life.Serial, life.Floor = life.Serial+1, 1
 	}
-	return m.vault.ChangeLife(ctx, version, life)
+	return m.vault.ChangeLife(ctx, store.LifeChange{Model: version, Next: life})
 }
 
 // purgeTime allows for rewriting a large index.

@@ -141,7 +141,9 @@ func (m *migration) failJob(ctx context.Context, job *store.JobStatus) error {
 		data, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return m.vault.Piece(ctx, job.Key.Tenant, piece.Hash) })
 		if store.IsLoss(err) {
 			m.note("warning: a job of %s has lost the inputs of %d lines, which get no outcomes.", job.Key.Tenant, job.Undecided(piece.Span))
-			if _, err = patiently(ctx, func(ctx context.Context) (*store.JobStatus, error) { return m.vault.CancelJob(ctx, job.Key) }); err == nil {
+			if _, err = patiently(ctx, func(ctx context.Context) (*store.JobStatus, error) {
+				return m.vault.CancelJob(ctx, job.Key, job.Accepted)
+			}); err == nil {
 				continue
 			}
 		}

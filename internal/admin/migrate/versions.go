@@ -236,7 +236,7 @@ func (m *migration) dropSuccessor(ctx context.Context, catalog *store.Catalog, v
 	if life := catalog.Lives[next]; found && catalog.NamesOf(next) == nil && !life.Gone() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return m.stores.ChangeLife(ctx, next, catalog.NextLife(next, "", true))
+		return m.stores.ChangeLife(ctx, store.LifeChange{Model: next, Next: catalog.NextLife(next, "", true)})
 	}
 	return err
 }

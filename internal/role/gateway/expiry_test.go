@@ -43,9 +43,9 @@ func (s *lateStores) Job(ctx context.Context, key store.Key) (*store.JobStatus, 
 	return s.Store.Job(ctx, key)
 }
 
-func (s *lateStores) CancelJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
+func (s *lateStores) CancelJob(ctx context.Context, key store.Key, accepted time.Time) (*store.JobStatus, error) {
 	s.ask()
-	return s.Store.CancelJob(ctx, key)
+	return s.Store.CancelJob(ctx, key, accepted)
 }
 
 func (s *lateStores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {

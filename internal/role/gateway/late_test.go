@@ -30,6 +30,10 @@ import (
 // With passing false, the proxy also refuses them, and so the client gives up. Each but a restriction is also delivered as a script
 // might have sent it, with no revision.
 func (f *front) holding(passing bool) (_ *client.Client, deliver func()) {
+	return f.holdingAs(f.h.AdminToken, passing)
+}
+
+func (f *front) holdingAs(token string, passing bool) (_ *client.Client, deliver func()) {
 	held := make(chan func(), 100)
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.addr})
 	forward.Transport = httpClient.Transport
@@ -62,7 +66,7 @@ func (f *front) holding(passing bool) (_ *client.Client, deliver func()) {
 	proxy.Config.Protocols.SetUnencryptedHTTP2(true)
 	proxy.Start()
 	f.h.t.Cleanup(proxy.Close)
-	admin, err := client.New(client.Config{Gateways: []string{proxy.URL}, Token: f.h.AdminToken})
+	admin, err := client.New(client.Config{Gateways: []string{proxy.URL}, Token: token})
 	f.h.must(err)
 	f.h.t.Cleanup(admin.Close)
 	return admin, func() {

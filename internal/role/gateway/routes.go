@@ -154,7 +154,7 @@ var parameters = map[string][]string{
 	"GET /v1/jobs":                               {"after", "limit"},
 	"PUT /v1/jobs/{job}":                         {"model", "service_class", "deadline", "commitments", "acceptance"},
 	"GET /v1/jobs/{job}":                         {"acceptance"},
-	"POST /v1/jobs/{job}/cancel":                 {"acceptance"},
+	"POST /v1/jobs/{job}/cancel":                 {"acceptance", "accepted"},
 	"GET /v1/jobs/{job}/results":                 {"from", "receipts", "card", "proofs", "inclusion"},
 	"GET /v1/jobs/{job}/requests/{id}/receipt":   {"card", "proof"},
 	"GET /v1/models/{commitment}/card":           {"request", "job"},

@@ -205,11 +205,15 @@ func (s lossyStore) Piece(ctx context.Context, tenant string, hash store.Digest)
 	return s.Store.Piece(ctx, tenant, hash)
 }
 
+func (r *rig) cancel(job store.Key) *store.JobStatus {
+	return must(r.store.CancelJob(r.Context(), job, must(r.store.Job(r.Context(), job)).Accepted))
+}
+
 // cancelWithLostPieces cancels a job whose first six lines are lost, and waits until its other four have failed.
 func cancelWithLostPieces(t *testing.T) (*rig, *store.JobStatus) {
 	r := newRig(t, roomy)
 	r.stop("scheduler-1")
-	job := must(r.store.CancelJob(t.Context(), r.acceptJob(2, 1, 1, 1, 1, 2, 2)))
+	job := r.cancel(r.acceptJob(2, 1, 1, 1, 1, 2, 2))
 	r.wrap = func(s store.Store) store.Store { return lossyStore{s, job.Pieces[:5]} }
 	r.startCandidate("scheduler-2")
 	r.eventually("the lines that can be read have failed", func() bool {
@@ -241,6 +245,6 @@ func TestACancelledJobEndsThoughAPieceIsLost(t *testing.T) {
 		t.Errorf("its tenant can't be erased: %v", err)
 	}
 	next := r.acceptJob(1)
-	must(r.store.CancelJob(t.Context(), next))
+	r.cancel(next)
 	r.eventually("the scheduler goes on to another job", func() bool { return !must(r.store.Job(t.Context(), next)).Open() })
 }

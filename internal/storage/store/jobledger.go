@@ -12,6 +12,8 @@ import (
 type UploadRecord struct {
 	Upload
 	Pieces map[Digest]int // their sizes
+	// Refused says that an AcceptJob of this upload has got ErrTooMuch.
+	Refused bool `cbor:",omitempty"`
 }
 
 // Bytes is the size of the upload's pieces.

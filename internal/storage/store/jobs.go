@@ -34,15 +34,17 @@ type Jobs interface {
 	// DropUpload gives up an upload and its pieces, unless it has become a job.
 	DropUpload(ctx context.Context, u Upload) error
 	// AcceptJob makes a job of its upload, provided that v is the active version of its model's name at that instant. If the key is
-	// known it changes nothing, and returns the first job. Otherwise it may return ErrSwitched, ErrTooMuch, or ErrNotFound if the upload is gone.
+	// known it drops the upload, and returns the first job. Otherwise it may return ErrSwitched, ErrNotFound if the upload is gone, or
+	// ErrTooMuch, which is then the answer for that upload for good.
 	AcceptJob(ctx context.Context, j Job, v Version) (*JobStatus, error)
 
 	// Job returns a job's status, or ErrNotFound.
 	Job(ctx context.Context, key Key) (*JobStatus, error)
 	// ListJobs returns up to limit of a tenant's jobs whose Numbers come after one, in order.
 	ListJobs(ctx context.Context, tenant string, after uint64, limit int) ([]JobStatus, error)
-	// CancelJob is Job, after it has set Cancelled on one that is open. The scheduler then fails the lines that have not started.
-	CancelJob(ctx context.Context, key Key) (*JobStatus, error)
+	// CancelJob is Job for the job that was accepted at that time, after it has set Cancelled on that job if it is open. The scheduler then
+	// fails the lines that have not started. For any other job of the name it returns ErrNotFound.
+	CancelJob(ctx context.Context, key Key, accepted time.Time) (*JobStatus, error)
 	// EndedJobs returns the next records for Finish.Filed, or none unless the ledger has so many. They are as the stores have them.
 	EndedJobs(ctx context.Context, atLeast int) ([]JobStatus, error)
 	// Piece returns what PutPiece stored. Once its lines are decided it may be deleted, and is then unavailable.

@@ -5,6 +5,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,10 +83,35 @@ func (c *Catalog) NamesOf(model Digest) (names []string) {
 	return names
 }
 
-// CheckLife is how a ledger decides Models.ChangeLife. It needs at least the model's own open requests and jobs.
-// Those of the erased tenants don't count, since they will never end.
-func (c *Catalog) CheckLife(model Digest, next Life, open []Header, jobs []JobStatus, erased ...string) (isNew bool, _ error) {
-	last := c.Lives[model]
+// A LifeChange gives a model its Next life.
+type LifeChange struct {
+	Model Digest
+	Next  Life
+	// A retirement also has the Name that it retires, and a Nonce that is the same in every attempt.
+	Name, Nonce string `cbor:",omitempty"`
+}
+
+// ID is what a ledger records a retirement's refusal under, as it does a switch's.
+func (c LifeChange) ID() Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "retire %q %x %q", c.Name, c.Model, c.Nonce))
+}
+
+// MustRecord reports whether a ledger must record the verdict of CheckLife. The version may yet be published, or its work may end,
+// and a late copy of the retirement would then delete its weights.
+func (c LifeChange) MustRecord(verdict error) bool {
+	return c.Nonce != "" && (verdict == ErrInUse || verdict == ErrNotFound)
+}
+
+// CheckLife is how a ledger decides Models.ChangeLife. refused says that the ledger has recorded a refusal of this change. It needs at least
+// the model's own open requests and jobs. Those of the erased tenants don't count, since they will never end.
+func (c *Catalog) CheckLife(change LifeChange, refused bool, open []Header, jobs []JobStatus, erased ...string) (isNew bool, _ error) {
+	model, next, last := change.Model, change.Next, c.Lives[change.Model]
+	if change.Name != "" && !slices.Contains(c.Published[change.Name], model) {
+		return false, ErrNotFound
+	}
+	if refused {
+		return false, ErrInUse
+	}
 	if last.Serial == next.Serial && last.Floor == next.Floor && slices.Equal(last.Retired, next.Retired) {
 		return false, nil
 	}

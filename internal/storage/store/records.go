@@ -113,6 +113,8 @@ type Request struct {
 	Line int `cbor:",omitempty"`
 	// Trace is the traceparent of the call that brought it, if that is being traced. Package vault encrypts it.
 	Trace string `cbor:"-" json:"-"`
+	// Unless, if it is set, is a key of the same tenant that must be Absent for the request to be recorded. The stores don't keep it.
+	Unless Key `cbor:"-" json:"-"`
 	// Period is set by package vault. The stores don't record a request whose period is before the time of Log.Expired.
 	Period Period `cbor:",omitzero"`
 	// Ciphertext is set by package vault, for the stores alone. With Codes it is the encryption of the codes, Raw, the ID and any Trace.

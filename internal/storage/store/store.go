@@ -23,6 +23,8 @@ import (
 //  3. One outcome. A key is accepted at most once, and decided at most once, whoever calls however often, until it expires.
 //  4. Honest failure. A call keeps trying until its context ends, and then returns ErrUnavailable. A write
 //     may then have happened, or may yet. Any write may be repeated without harm. So give each call a deadline.
+//  5. A refusal is final. A copy of a call may be held up, at a store or a gateway, and arrive after another copy was refused. So each
+//     write either names exactly what its caller saw, which can't come back, or has its refusal recorded. ErrFull is no refusal.
 type Store interface {
 	Requests
 	Jobs
@@ -67,7 +69,7 @@ type Incarnation struct{ Counter, ID uint64 }
 type Requests interface {
 	// Accept records r, provided that v is its tenant's active version of the name at that instant.
 	// If the key is known, whatever the version, Accept changes nothing and returns the first request's
-	// status. Otherwise it may record nothing and return ErrSwitched or ErrFull. With ErrBusy it has
+	// status. Otherwise it may record nothing and return ErrFull, or ErrSwitched, as it also does if r.Unless is known. With ErrBusy it has
 	// recorded nothing either, but the key may be known.
 	Accept(ctx context.Context, r Request, v Version) (Status, error)
 	// AcceptAll is Accept for several requests, and records all of them in one step, or none. If any key is known it
@@ -157,8 +159,9 @@ type Models interface {
 	// gets the same answer and has no effect.
 	Activate(ctx context.Context, s Switch) error
 	// ChangeLife gives a model its Catalog.NextLife, and deletes the files that this drops, within a minute. It returns ErrSwitched if
-	// the catalog has changed since, and ErrInUse if a name that it retires has the model active, or has open requests or jobs for it.
-	ChangeLife(ctx context.Context, model Digest, next Life) error
+	// the catalog has changed since, ErrNotFound if the model is not published under the change's name, and ErrInUse if a name that it
+	// retires has the model active, or has open requests or jobs for it.
+	ChangeLife(ctx context.Context, change LifeChange) error
 	// Catalog returns the published and the active models. A gateway may keep it for the requests that it
 	// accepts, since Accept checks the version, but should read it afresh before it refuses one.
 	Catalog(ctx context.Context) (*Catalog, error)

@@ -99,8 +99,10 @@ func (v *Vault) Job(ctx context.Context, job store.Key) (*store.JobStatus, error
 	return v.aboutJob(ctx, job, func(_ tenantKey, hashed store.Key) (*store.JobStatus, error) { return v.Store.Job(ctx, hashed) })
 }
 
-func (v *Vault) CancelJob(ctx context.Context, job store.Key) (*store.JobStatus, error) {
-	return v.aboutJob(ctx, job, func(_ tenantKey, hashed store.Key) (*store.JobStatus, error) { return v.Store.CancelJob(ctx, hashed) })
+func (v *Vault) CancelJob(ctx context.Context, job store.Key, accepted time.Time) (*store.JobStatus, error) {
+	return v.aboutJob(ctx, job, func(_ tenantKey, hashed store.Key) (*store.JobStatus, error) {
+		return v.Store.CancelJob(ctx, hashed, accepted)
+	})
 }
 
 func (v *Vault) aboutJob(ctx context.Context, job store.Key, call func(tenantKey, store.Key) (*store.JobStatus, error)) (*store.JobStatus, error) {

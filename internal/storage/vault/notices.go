@@ -71,7 +71,7 @@ func (v *Vault) Drain(ctx context.Context, tenant string) error {
 	}
 	for _, job := range cmp.Or(open.Jobs, &store.JobNews{}).Changed {
 		if job.Key.Tenant == tenant {
-			if _, err := v.CancelJob(ctx, job.Key); err != nil {
+			if _, err := v.CancelJob(ctx, job.Key, job.Accepted); err != nil {
 				return err
 			}
 			err = ErrOpen

@@ -92,6 +92,9 @@ func (t tenantKey) hideRequest(r store.Request, p store.Period) (store.Request, 
 	ciphertext := key.Encrypt(slices.Concat(r.Codes, r.Raw[:], withTrace(r.Header.Key.ID, r.Trace)))
 	r.Header, r.Raw, r.Codes, r.Ciphertext = t.hideHeader(r.Header, p.Generation), store.Digest{}, ciphertext[:len(r.Codes)], ciphertext[len(r.Codes):]
 	r.Period, r.Trace = p, ""
+	if r.Unless != (store.Key{}) {
+		r.Unless, _ = t.hash(r.Unless)
+	}
 	return r, err
 }
 

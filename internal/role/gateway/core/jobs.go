@@ -95,14 +95,15 @@ func (co *Core) AwaitLine(c *caller.Caller, job *store.JobStatus, line int, unti
 }
 
 // CancelJob has the lines of a job fail that have not started. It then waits as FindJob does.
-func (co *Core) CancelJob(c *caller.Caller, name string) (*store.JobStatus, error) {
-	key, err := ownJob(c, name)
+// The job is the one that was accepted at that time, or with no time the one that has the name now.
+func (co *Core) CancelJob(c *caller.Caller, name string, accepted time.Time) (*store.JobStatus, error) {
+	job, err := co.Job(c, name)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	job, err := shown(co.intake.Stores.CancelJob(ctx, key))
+	job, err = shown(co.intake.Stores.CancelJob(ctx, job.Key, cmp.Or(accepted, job.Accepted)))
 	if err != nil || c.Wait == 0 {
 		return job, err
 	}

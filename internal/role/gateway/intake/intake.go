@@ -81,6 +81,9 @@ type Submission struct {
 	unpaid  bool             // whether the charge had no room to grow to that
 	rows    int              // that an infer call may be divided into, or 0
 
+	// rival is the ID that a call of the other number of rows would take. The stores record s only if that is free.
+	rival store.Key
+
 	// A row of several is looked up before any of them is recorded.
 	known store.Status
 	label string // such as "row 1"
@@ -199,6 +202,10 @@ func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, erro
 			return status, err
 		case time.Since(start) > retryTime:
 			return store.Status{}, problem.Busy(store.ErrBusy.Error(), 0)
+		case s.rival != store.Key{}:
+			if err := in.refuseIfRows(ctx, s); err != nil {
+				return store.Status{}, err
+			}
 		}
 		tried := version
 		version, err = in.Catalog.Next(ctx, s.header.ModelName, key.Tenant, tried)
@@ -320,7 +327,7 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 	}
 	s.quantizedBy, s.saturated = version.Model, claim.Saturated
 	header.Model, header.InputCommitment, header.Fingerprint = version.Model, claim.Commitment(), claim.Fingerprint()
-	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Length: card.Shortened(len(claim.Codes)), Trace: tracing.Parent(ctx)}, nil
+	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Length: card.Shortened(len(claim.Codes)), Trace: tracing.Parent(ctx), Unless: s.rival}, nil
 }
 
 // cardFor returns the card of a name's active version, or why a new submission that lists those commitments can't have it.

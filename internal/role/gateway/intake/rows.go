@@ -74,21 +74,20 @@ func TakesRows(card *receipt.Card) bool {
 	return !slices.ContainsFunc(card.Inputs, func(p receipt.Port) bool { return len(p.Shape) == 0 || p.Shape[0] != 1 })
 }
 
-// refuseIfRows refuses a new call of one request if its ID was that of a call of several rows.
+// refuseIfRows refuses a new call of one request if its ID was that of a call of several rows. Otherwise it sets the
+// request's rival, since such a call may be on its way.
 func (in *Intake) refuseIfRows(ctx context.Context, s *Submission) error {
 	if _, released := in.Released(s.header.Key); released || s.Crowded || s.Drawn {
 		return nil
 	}
-	whole, err := in.Stores.Read(ctx, s.header.Key)
-	if err != nil || whole.Known() {
-		return err
-	}
 	for i := range 2 {
-		if row, err := in.Stores.Read(ctx, rowKey(s.header.Key, i)); err != nil || !row.Known() {
+		s.rival = rowKey(s.header.Key, i)
+		if row, err := in.Stores.Read(ctx, s.rival); err != nil || !row.Known() {
 			return err
 		}
 	}
-	return errConflict
+	_, err := in.refuseIfNew(ctx, s.header.Key, errConflict)
+	return err
 }
 
 // RefuseCall is for an infer call that there is no room for, and that may be one request or several. It returns busy only

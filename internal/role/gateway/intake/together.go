@@ -57,9 +57,13 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 		if len(fresh) == 0 {
 			return nil
 		}
+		fresh[0].rival = store.Key{Tenant: fresh[0].header.Key.Tenant, ID: id}
 		err := in.checkOutputs(ctx, version, rows)
 		if err == nil {
 			err = in.record(ctx, version, fresh...)
+		}
+		if errors.Is(err, store.ErrSwitched) {
+			err = cmp.Or(in.refuseIfOne(ctx, fresh[0]), err)
 		}
 		if err == nil {
 			continue // they are all known now, or another call has just taken some
@@ -83,6 +87,17 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 		}
 		return err
 	}
+}
+
+// refuseIfOne refuses a new row if one request has the ID of the row's call.
+func (in *Intake) refuseIfOne(ctx context.Context, row *Submission) error {
+	ctx, cancel := in.patiently(ctx)
+	defer cancel()
+	whole, err := in.Stores.Read(ctx, row.rival)
+	if err == nil && whole.Known() {
+		_, err = in.refuseIfNew(ctx, row.header.Key, errConflict)
+	}
+	return err
 }
 
 // checkOutputs refuses a version whose outputs could not be joined with those of the known rows.

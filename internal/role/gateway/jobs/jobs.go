@@ -81,7 +81,12 @@ func readJob(q *call.Query) *core.Job {
 func (h *Handler) Get(c *call.Call) error { return h.answer(c, h.Core.FindJob) }
 
 // Cancel has a job's lines fail that have not started.
-func (h *Handler) Cancel(c *call.Call) error { return h.answer(c, h.Core.CancelJob) }
+func (h *Handler) Cancel(c *call.Call) error {
+	accepted, _ := c.Query().Time("accepted")
+	return h.answer(c, func(c *caller.Caller, name string) (*store.JobStatus, error) {
+		return h.Core.CancelJob(c, name, accepted)
+	})
+}
 
 func (h *Handler) answer(c *call.Call, do func(*caller.Caller, string) (*store.JobStatus, error)) error {
 	q := c.Query()

@@ -31,16 +31,13 @@ func (h *Handler) Retire(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
+	// Only the stores refuse, since they record that. Another gateway may have a copy of this call.
 	fresh := seen.catalog
-	if !slices.Contains(fresh.NamesOf(commitment), name) {
-		return problem.New(problem.NotFound, "%v is not a published version of %q", commitment, name)
-	}
-	// An active version is refused here, which spares the stores a search of its many requests.
 	next := fresh.NextLife(commitment, name, true)
-	if _, err = fresh.CheckLife(commitment, next, nil, nil); err == nil {
-		err = h.changeLife(ctx, commitment, next)
-	}
-	if errors.Is(err, store.ErrInUse) {
+	err = h.changeLife(ctx, store.LifeChange{Model: commitment, Next: next, Name: name, Nonce: c.ChangeID()})
+	if errors.Is(err, store.ErrNotFound) {
+		return problem.New(problem.NotFound, "%v is not a published version of %q", commitment, name)
+	} else if errors.Is(err, store.ErrInUse) {
 		why := "has open requests or jobs; try again once they have ended"
 		if slices.Contains(fresh.Active.Names(commitment), name) {
 			why = "is active, for all tenants or as a canary; activate another first"
@@ -53,8 +50,8 @@ func (h *Handler) Retire(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, api.Retirement{Name: name, Commitment: commitment, WeightsDeleted: next.Gone()})
 }
 
-func (h *Handler) changeLife(ctx context.Context, model store.Digest, next store.Life) error {
-	err := h.Stores.ChangeLife(ctx, model, next)
+func (h *Handler) changeLife(ctx context.Context, change store.LifeChange) error {
+	err := h.Stores.ChangeLife(ctx, change)
 	if errors.Is(err, store.ErrSwitched) {
 		return errOvertaken
 	}
@@ -70,7 +67,7 @@ func (h *Handler) revive(ctx context.Context, name string, model store.Digest, s
 	case fresh.Lives[model].Floor != seen.Floor, fresh.Lives[model].IsRetired(name) && fresh.Lives[model].Serial != seen.Serial:
 		return errOvertaken
 	case fresh.Lives[model].IsRetired(name):
-		return h.changeLife(ctx, model, fresh.NextLife(model, name, false))
+		return h.changeLife(ctx, store.LifeChange{Model: model, Next: fresh.NextLife(model, name, false)})
 	}
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/coalesce"
 )
 
-// The calls that a store answers. Each may be repeated, or sent to several
-// stores at once, without changing its effect. No prover may make any.
+// The calls that a store answers. Each may be repeated, or sent to several stores at once, and a copy may
+// arrive long after the caller has had its answer: see the guarantees of store.Store. No prover may make any.
 var (
 	AcceptCall = call[[]Submission, []Answer]("accept", 16<<20, 20<<20)
 	// AcceptAgainCall is AcceptCall for a group that some store may already have proposed.
@@ -32,7 +32,7 @@ var (
 	GetBlobCall   = call[store.Digest, []byte]("blob/get", 0, MaxBlob+1<<10)
 	CachedCall    = call[CachedValue, []byte]("cached", 0, 0)
 	CatalogCall   = call[CatalogUpdate, store.Catalog]("catalog", 0, store.MaxSegment)
-	LifeCall      = call[LifeChange, None]("life", 0, 0)
+	LifeCall      = call[store.LifeChange, None]("life", 0, 0)
 	TokensCall    = call[store.Tokens, store.Tokens]("tokens", 0, store.MaxSegment)
 	ConfirmCall   = call[uint64, Confirmation]("confirm", 0, store.MaxSegment)
 	ElectCall     = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
@@ -72,13 +72,19 @@ type Submission struct {
 	Since   int64
 	// With is how many of the submissions after it are to be recorded together with it, or else none of them.
 	With int `cbor:",omitempty"`
+	// Unless is that of the Request, which does not encode it.
+	Unless store.Key `cbor:",omitzero"`
+	// Expired is the last expired segment that the sender has heard of, and the request is recorded only while that is still the last.
+	// Suppose that the sender is told that the ID is taken, and the ID then expires. A late copy of the call would otherwise be recorded.
+	Expired uint64 `cbor:",omitempty"`
 }
 
-// An Answer is the fate of a Submission. If it is Absent, the version had
-// changed, the stores are Full, or one that was to be recorded with it is known.
+// An Answer is the fate of a Submission. If it is Absent, the version had changed, the stores are Full, or one that was to be
+// recorded with it is known, or its Unless is. The submission must be sent again if it has another Expired.
 type Answer struct {
-	Status store.Status
-	Full   bool
+	Status  store.Status
+	Full    bool
+	Expired uint64 `cbor:",omitempty"`
 }
 
 // A Cursor is how far a caller of Follow has got. The zero Cursor asks for a listing of all that is open.

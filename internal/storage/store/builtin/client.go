@@ -32,6 +32,7 @@ type Client struct {
 
 	confirmations sync.Map // by a store's name, its last *Confirmation
 
+	expired  atomic.Uint64 // the last Answer.Expired
 	hurry    store.Hurry
 	accepts  *coalesce.Coalescer[[]Submission, []Answer]
 	reads    *coalesce.Coalescer[store.Key, store.Status]

@@ -3,6 +3,7 @@ package builtin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -14,7 +15,7 @@ var (
 	DropUploadCall  = call[store.Upload, None]("upload/drop", 0, 0)
 	AcceptJobCall   = call[NewJob, store.JobStatus]("job/accept", maxJob, maxJob)
 	JobCall         = call[store.Key, store.JobStatus]("job/read", 0, maxJob)
-	CancelJobCall   = call[store.Key, store.JobStatus]("job/cancel", 0, maxJob)
+	CancelJobCall   = call[Cancellation, store.JobStatus]("job/cancel", 0, maxJob)
 	ListJobsCall    = call[JobListing, []store.JobStatus]("job/list", 0, store.MaxSegment)
 	EndedJobsCall   = call[int, []store.JobStatus]("job/ended", 0, 2*maxJob)
 )
@@ -32,6 +33,12 @@ type NewPiece struct {
 type NewJob struct {
 	Job   store.Job
 	Since int64
+}
+
+// A Cancellation is the arguments of CancelJob.
+type Cancellation struct {
+	Job      store.Key
+	Accepted time.Time
 }
 
 // A JobListing is the arguments of ListJobs.
@@ -72,8 +79,8 @@ func (c *Client) ListJobs(ctx context.Context, tenant string, after uint64, limi
 	return value(ask(ctx, c, ListJobsCall, &JobListing{tenant, after, limit}, quick))
 }
 
-func (c *Client) CancelJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
-	return ask(ctx, c, CancelJobCall, &key, quick)
+func (c *Client) CancelJob(ctx context.Context, key store.Key, accepted time.Time) (*store.JobStatus, error) {
+	return ask(ctx, c, CancelJobCall, &Cancellation{key, accepted}, quick)
 }
 
 func (c *Client) EndedJobs(ctx context.Context, atLeast int) ([]store.JobStatus, error) {

@@ -99,13 +99,7 @@ func (c *Client) Catalog(ctx context.Context) (*store.Catalog, error) {
 	return ask(ctx, c, CatalogCall, &CatalogUpdate{}, quick)
 }
 
-// A LifeChange is the arguments of store.Models.ChangeLife.
-type LifeChange struct {
-	Model store.Digest
-	Next  store.Life
-}
-
-func (c *Client) ChangeLife(ctx context.Context, model store.Digest, next store.Life) error {
-	_, err := ask(ctx, c, LifeCall, &LifeChange{model, next}, quick)
+func (c *Client) ChangeLife(ctx context.Context, change store.LifeChange) error {
+	_, err := ask(ctx, c, LifeCall, &change, quick)
 	return err
 }

@@ -24,7 +24,7 @@ func (c *Client) AcceptAll(ctx context.Context, rs []store.Request, v store.Vers
 	}
 	set := make([]Submission, len(rs))
 	for i, r := range rs {
-		set[i] = Submission{Request: r, Since: v.Since}
+		set[i] = Submission{Request: r, Since: v.Since, Unless: r.Unless}
 	}
 	set[0].With = len(set) - 1
 	c.hurry.Note(rs)
@@ -55,18 +55,35 @@ func codesIn(set []Submission) (size int) {
 // sendAccepts makes one call of several sets, each of which is recorded whole or not at all.
 func (c *Client) sendAccepts(ctx context.Context, sets [][]Submission) (*[][]Answer, error) {
 	group := slices.Concat(sets...)
-	reply, err := hedge(ctx, c, AcceptCall, AcceptAgainCall, &group, quick)
+	rest, err := c.sendGroup(ctx, group)
 	if err != nil {
 		return nil, err
 	}
-	if len(*reply) != len(group) {
-		return nil, store.Unavailable(errors.New("a store gave the wrong number of answers"))
-	}
-	answers, rest := make([][]Answer, len(sets)), *reply
+	answers := make([][]Answer, len(sets))
 	for i, set := range sets {
 		answers[i], rest = rest[:len(set)], rest[len(set):]
 	}
 	return &answers, nil
+}
+
+// sendGroup sends a group again after each expiry that the client had not heard of.
+func (c *Client) sendGroup(ctx context.Context, group []Submission) ([]Answer, error) {
+	for {
+		expired := c.expired.Load()
+		for i := range group {
+			group[i].Expired = expired
+		}
+		answers, err := value(hedge(ctx, c, AcceptCall, AcceptAgainCall, &group, quick))
+		switch {
+		case err != nil:
+			return nil, err
+		case len(answers) != len(group):
+			return nil, store.Unavailable(errors.New("a store gave the wrong number of answers"))
+		case answers[0].Expired == expired:
+			return answers, nil
+		}
+		c.expired.Store(answers[0].Expired)
+	}
 }
 
 func (c *Client) Read(ctx context.Context, key store.Key) (store.Status, error) {

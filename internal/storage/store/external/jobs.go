@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
@@ -78,6 +79,9 @@ func (s *jobCalls) AcceptJob(ctx context.Context, j store.Job, v store.Version) 
 	var active store.Active
 	return s.withJob(ctx, j.Key, s.transactFor(j.Key.Tenant), func(t *txn, status *store.JobStatus) (*store.JobStatus, error) {
 		if status != nil {
+			if len(upload) > 0 { // a late copy of this call could take the name once the first job has expired
+				t.Queue(dropUpload, j.Upload)
+			}
 			return status, nil
 		}
 		if len(upload) > 0 {
@@ -88,7 +92,9 @@ func (s *jobCalls) AcceptJob(ctx context.Context, j store.Job, v store.Version) 
 			return nil, store.ErrSwitched
 		case status == nil:
 			return nil, store.ErrUploadGone
-		case held.jobs >= store.MaxOpenJobs:
+		case upload[0].Refused, held.jobs >= store.MaxOpenJobs:
+			upload[0].Refused = true
+			t.putUpload(&upload[0])
 			return nil, store.ErrTooMuch
 		}
 		t.Queue(dropUpload, j.Upload)
@@ -102,9 +108,12 @@ func (s *jobCalls) Job(ctx context.Context, key store.Key) (*store.JobStatus, er
 	return s.withJob(ctx, key, s.look, func(_ *txn, j *store.JobStatus) (*store.JobStatus, error) { return j, nil })
 }
 
-func (s *jobCalls) CancelJob(ctx context.Context, key store.Key) (*store.JobStatus, error) {
+func (s *jobCalls) CancelJob(ctx context.Context, key store.Key, accepted time.Time) (*store.JobStatus, error) {
 	return s.withJob(ctx, key, s.transactFor(key.Tenant), func(t *txn, j *store.JobStatus) (*store.JobStatus, error) {
-		if j != nil && j.Open() && !j.Cancelled {
+		if j == nil || !j.Accepted.Equal(accepted) {
+			return nil, store.ErrNotFound
+		}
+		if j.Open() && !j.Cancelled {
 			j.Cancelled = true
 			t.putJob(j)
 			t.Changes++

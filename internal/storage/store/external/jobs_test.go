@@ -36,7 +36,7 @@ func TestARestoreBringsTheJobsBack(t *testing.T) {
 	s := open(t, config)
 	j := halfDone(t, s, "night", storetest.Activate(ctx, s, "v1"))
 	m, next := must(backUp(t, s, t.TempDir())), found(t, shared.Primary)
-	must(s.CancelJob(ctx, j.Key))
+	must(s.CancelJob(ctx, j.Key, j.Accepted))
 	if err := m.Restore(ctx, config.Cluster, external.Loader{Store: open(t, config)}, true); !errors.Is(err, store.ErrNewer) {
 		t.Errorf("over a later cancellation: %v", err)
 	}

@@ -12,7 +12,9 @@ import (
 )
 
 // ChangeLife deletes nothing until the bucket has marked the change, so a database that comes back without it is noticed.
-func (s *models) ChangeLife(ctx context.Context, model store.Digest, next store.Life) error {
+func (s *models) ChangeLife(ctx context.Context, change store.LifeChange) error {
+	model, next, refusal := change.Model, change.Next, refusalOf(change.ID())
+	var refused bool
 	var catalog store.Catalog
 	var headers []store.Header
 	var jobs []store.JobStatus
@@ -20,11 +22,14 @@ func (s *models) ChangeLife(ctx context.Context, model store.Digest, next store.
 	var verdict error
 	err := s.change(ctx, func(t *txn) {
 		var isNew bool
-		if isNew, verdict = catalog.CheckLife(model, next, headers, jobs, only(rings).Disposal.Erased...); isNew {
+		if isNew, verdict = catalog.CheckLife(change, refused, headers, jobs, only(rings).Disposal.Erased...); isNew {
 			t.setLife(model, next)
 			t.Changes++
+		} else if change.MustRecord(verdict) {
+			t.Queue(recordRefusal, refusal)
 		}
-	}, readCatalog(&catalog), readOpenJobs(&jobs), readMentioning(&headers, model), readKeyring(&rings))
+	}, readValue(&refused, `SELECT EXISTS (SELECT FROM switches WHERE id = $1)`, refusal),
+		readCatalog(&catalog), readOpenJobs(&jobs), readMentioning(&headers, model), readKeyring(&rings))
 	if err := cmp.Or(err, verdict); err != nil {
 		return err
 	}

@@ -82,10 +82,14 @@ func (t *txn) publish(name string, model store.Digest) {
 	t.fill("published")
 }
 
+// The refusal of a switch or a retirement is kept among the switches, since another attempt may come once its reason has passed.
+const recordRefusal = `INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`
+
+func refusalOf(id store.Digest) []byte { return append(id[:], "refused"...) }
+
 func (s *models) Activate(ctx context.Context, to store.Switch) error {
-	// A refusal is kept among the switches too, since another attempt may come after the publication.
 	id := to.ID()
-	refusal := append(id[:], "refused"...)
+	refusal := refusalOf(id)
 	var made, found bool
 	var active store.Active
 	var catalog store.Catalog
@@ -94,7 +98,7 @@ func (s *models) Activate(ctx context.Context, to store.Switch) error {
 		switch verdict = nil; {
 		case made:
 		case !found, catalog.Lives[to.Model].IsRetired(to.Name):
-			t.Queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, refusal)
+			t.Queue(recordRefusal, refusal)
 			verdict = store.ErrNotFound
 		case active.Last(to.Name) != to.After:
 			verdict = store.ErrSwitched

@@ -242,7 +242,7 @@ func TestAFinishedJobOutlastsItsDatabase(t *testing.T) {
 	decideLines(t, s, early, 10, 2)
 	decideLines(t, s, cancelled, 10, 1)
 	decideLines(t, s, early, 10, 1, 3)
-	must(s.CancelJob(ctx, cancelled.Key))
+	must(s.CancelJob(ctx, cancelled.Key, cancelled.Accepted))
 	rest := storetest.Lines(cancelled, 2)
 	rest.Outcomes[0].Failure, rest.Period.Time = store.Cancelled, 10
 	must(s.Finish(ctx, rest))
@@ -345,7 +345,7 @@ func TestRetiredWeightsGoAfterAGoOn(t *testing.T) {
 		config, ctx, model := found(t, shared.Primary), t.Context(), store.Digest{1}
 		s := open(t, config)
 		setRetired := func(retired bool) {
-			check(s.ChangeLife(ctx, model, must(s.Catalog(ctx)).NextLife(model, "fraud", retired)))
+			check(s.ChangeLife(ctx, store.LifeChange{Model: model, Next: must(s.Catalog(ctx)).NextLife(model, "fraud", retired)}))
 		}
 		check(s.Publish(ctx, "fraud", model))
 		var goBack func()
@@ -375,7 +375,7 @@ func TestWeightsThatARetirementMissedAreDeleted(t *testing.T) {
 	config, ctx, model := found(t, shared.Primary), t.Context(), store.Digest{1}
 	s, objects := open(t, config), bucketOf(config)
 	check(s.Publish(ctx, "fraud", model))
-	check(s.ChangeLife(ctx, model, must(s.Catalog(ctx)).NextLife(model, "fraud", true)))
+	check(s.ChangeLife(ctx, store.LifeChange{Model: model, Next: must(s.Catalog(ctx)).NextLife(model, "fraud", true)}))
 	check(s.PutFile(ctx, model, store.WeightsFile(model, 0), nil))
 	go s.Maintain(ctx)
 	eventually(t, "the weights are gone", func() bool { return must(objects.Next(ctx, blobs.ModelFolder, "")) == "" })

@@ -80,22 +80,29 @@ func (s *requests) Read(ctx context.Context, key store.Key) (store.Status, error
 
 // acceptSets makes one transaction for several sets, each of which is recorded whole or not at all.
 func (s *requests) acceptSets(ctx context.Context, sets [][]submission) (*[][]store.Status, error) {
-	var keys []store.Key
+	var keys, rivals []store.Key
 	var headers []store.Header
 	for _, in := range slices.Concat(sets...) {
 		if s.tooLate(in.deadline) {
 			return nil, store.ErrBusy
 		}
 		keys, headers = append(keys, in.request.Header.Key), append(headers, in.request.Header)
+		if in.request.Unless != (store.Key{}) {
+			rivals = append(rivals, in.request.Unless)
+		}
 	}
 	tried := make([]bool, len(sets)) // whether an attempt that seemed to fail may have recorded it
 	answers := make([][]store.Status, len(sets))
 	var active store.Active
-	_, err := s.answer(ctx, keys, s.transact, func(t *txn, statuses []store.Status) {
+	_, err := s.answer(ctx, append(keys, rivals...), s.transact, func(t *txn, statuses []store.Status) {
 		for i, set := range sets {
 			answers[i], statuses = statuses[:len(set)], statuses[len(set):]
 		}
-		t.accept(sets, answers, active, tried)
+		taken := map[store.Key]store.Status{}
+		for i, rival := range rivals {
+			taken[rival] = statuses[i]
+		}
+		t.accept(sets, answers, taken, active, tried)
 	}, readActiveFor(&active, headers...))
 	return &answers, err
 }
@@ -147,9 +154,9 @@ func (s *requests) answer(ctx context.Context, keys []store.Key, run runner, f f
 }
 
 // accept records the sets whose keys are all new and whose versions are active, and updates their statuses. The other new keys stay Absent.
-func (t *txn) accept(sets [][]submission, answers [][]store.Status, active store.Active, tried []bool) {
+// taken has the status of each request's Unless, and gains the requests that are recorded.
+func (t *txn) accept(sets [][]submission, answers [][]store.Status, taken map[store.Key]store.Status, active store.Active, tried []bool) {
 	var fresh []submission
-	added := map[store.Key]store.Status{}
 	for n, set := range sets {
 		statuses, wanted := answers[n], true
 		for i, in := range set {
@@ -158,9 +165,9 @@ func (t *txn) accept(sets [][]submission, answers [][]store.Status, active store
 				ours := known.State == store.Decided || known.Accepted.Equal(r.Accepted) && known.Header == r.Header
 				statuses[i].Fresh = tried[n] && ours
 			} else {
-				statuses[i] = added[r.Header.Key]
+				statuses[i] = taken[r.Header.Key]
 			}
-			wanted = wanted && r.Period.Time >= t.Expired.Time
+			wanted = wanted && r.Period.Time >= t.Expired.Time && !taken[r.Unless].Known()
 			wanted = wanted && !statuses[i].Known() && in.version.Since != 0 && active.For(r.Header.ModelName, r.Header.Key.Tenant) == in.version
 		}
 		if !wanted {
@@ -168,7 +175,7 @@ func (t *txn) accept(sets [][]submission, answers [][]store.Status, active store
 		}
 		for i, in := range set {
 			statuses[i] = store.Status{State: store.Open, Header: in.request.Header, Accepted: in.request.Accepted, Generation: in.request.Period.Generation}
-			added[in.request.Header.Key] = statuses[i]
+			taken[in.request.Header.Key] = statuses[i]
 			statuses[i].Fresh = true
 		}
 		fresh, tried[n] = append(fresh, set...), true

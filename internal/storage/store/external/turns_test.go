@@ -146,7 +146,7 @@ func TestOneTenantsCallsAboutJobsHoldUpNobodyElse(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for range flood {
-		calls.Go(func() { s.CancelJob(ctx, store.Key{Tenant: "loud", ID: "night"}); answered.Add(1) })
+		calls.Go(func() { s.CancelJob(ctx, store.Key{Tenant: "loud", ID: "night"}, time.Now()); answered.Add(1) })
 	}
 	eventually(t, "the flood is under way", func() bool { return answered.Load() > 2 })
 	must(s.Accept(ctx, storetest.Request(1, v), v))

@@ -25,6 +25,8 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"races have one winner":                 racesHaveOneWinner,
 		"several are accepted all or none":      severalAreAcceptedAllOrNone,
 		"a refused switch stays refused":        aRefusedSwitchStaysRefused,
+		"a refusal is final":                    aRefusalIsFinal,
+		"only one rival is accepted":            onlyOneRivalIsAccepted,
 		"no race divides a set":                 noRaceDividesASet,
 		"the largest sets fit in a commit":      theLargestSetsFit,
 		"an old ID stays decided":               anOldIDStaysDecided,

@@ -42,7 +42,7 @@ func anExpiryFreesIDsAndJobs(ctx context.Context, t *testing.T, connect Connect)
 	if now := both(); now[0].Generation != 7 || now[1].State != store.Decided {
 		t.Errorf("the statuses are %+v", now)
 	}
-	refused(0, s.ChangeLife(ctx, v.Model, must(s.Catalog(ctx)).NextLife(v.Model, "fraud", true)))(t, "retiring its version", store.ErrInUse)
+	refused(0, s.ChangeLife(ctx, store.LifeChange{Model: v.Model, Next: must(s.Catalog(ctx)).NextLife(v.Model, "fraud", true)}))(t, "retiring its version", store.ErrInUse)
 	if again := must(s.Finish(ctx, Results("proof", gone))); both()[0].Segment != again {
 		t.Errorf("the ID's new outcome is not in segment %d", again)
 	}

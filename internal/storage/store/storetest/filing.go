@@ -38,7 +38,7 @@ func FileSomeJobs(ctx context.Context, s store.Store, v store.Version, copyLedge
 	describe := func(s store.Store) (text string) {
 		for _, j := range must(s.ListJobs(ctx, first.Key.Tenant, 0, 9)) {
 			if j.Key == first.Key || j.Key == third.Key {
-				text += fmt.Sprintf("%+v\n%+v\n%+v\n", j, *must(s.Job(ctx, j.Key)), *must(s.CancelJob(ctx, j.Key)))
+				text += fmt.Sprintf("%+v\n%+v\n%+v\n", j, *must(s.Job(ctx, j.Key)), *must(s.CancelJob(ctx, j.Key, j.Accepted)))
 			}
 		}
 		return text

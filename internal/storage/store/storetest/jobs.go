@@ -71,7 +71,7 @@ func lifeOfAJob(ctx context.Context, t *testing.T, connect Connect) {
 	if got := must(other.Job(ctx, j.Key)); !got.Open() || got.Done != 3 || len(got.Pieces) != 1 || got.Pieces[0].First != 1 {
 		t.Errorf("with its second piece decided: %+v", got)
 	}
-	if !must(other.CancelJob(ctx, j.Key)).Cancelled {
+	if !must(other.CancelJob(ctx, j.Key, j.Accepted)).Cancelled {
 		t.Error("it was not cancelled")
 	}
 	failures := Lines(j, 1, 2, 3)
@@ -107,7 +107,7 @@ func onlyAWholeUploadOfTheActiveVersionIsAccepted(ctx context.Context, t *testin
 	check(s.DropUpload(ctx, u))
 	refused(s.PutPiece(ctx, u, []byte("late")))(t, "a piece of a dropped upload", store.ErrNotFound)
 	refused(s.AcceptJob(ctx, j, again))(t, "a dropped upload", store.ErrNotFound)
-	refused(s.CancelJob(ctx, j.Key))(t, "cancelling no job", store.ErrNotFound)
+	refused(s.CancelJob(ctx, j.Key, j.Accepted))(t, "cancelling no job", store.ErrNotFound)
 }
 
 func racingSchedulersDecideEachLineOnce(ctx context.Context, t *testing.T, connect Connect) {
@@ -124,7 +124,7 @@ func racingSchedulersDecideEachLineOnce(ctx context.Context, t *testing.T, conne
 			}
 		})
 	}
-	racing.Go(func() { must(s.CancelJob(ctx, j.Key)) })
+	racing.Go(func() { must(s.CancelJob(ctx, j.Key, j.Accepted)) })
 	racing.Wait()
 	outcomes := 0
 	for number := range must(s.Head(ctx)) {
@@ -167,7 +167,7 @@ func aFollowerHearsOfJobs(ctx context.Context, t *testing.T, connect Connect) {
 	if n := next("a new job", anyChange); len(n.Changed) != 1 || n.Changed[0].Key != late.Key || len(n.Open) != 2 {
 		t.Errorf("a new job: %+v", n)
 	}
-	must(s.CancelJob(ctx, late.Key))
+	must(s.CancelJob(ctx, late.Key, late.Accepted))
 	if n := next("a cancellation", anyChange); !n.Changed[0].Cancelled {
 		t.Errorf("a cancellation: %+v", n)
 	}
@@ -196,7 +196,8 @@ func openJobsAreBoundedAndListed(ctx context.Context, t *testing.T, connect Conn
 
 	first := must(s.ListJobs(ctx, "insurer-01", 0, 1000))
 	must(s.Finish(ctx, Lines(first[0].Job, 1)))
-	must(s.AcceptJob(ctx, extra, v))
+	refused(connect().AcceptJob(ctx, extra, v))(t, "a late copy of the job that was refused", store.ErrTooMuch)
+	must(s.AcceptJob(ctx, Upload(ctx, s, "extra", v, 1), v))
 	rest := must(s.ListJobs(ctx, "insurer-01", first[len(first)-1].Number, 1000))
 	if len(first) != 1000 || len(rest) != store.MaxOpenJobs+1-1000 || rest[len(rest)-1].Key != extra.Key {
 		t.Errorf("the pages have %d and %d jobs", len(first), len(rest))

@@ -15,7 +15,7 @@ import (
 
 // Retire retires a model under a name, or with false brings it back.
 func Retire(ctx context.Context, s store.Store, name string, model store.Digest, retired bool) error {
-	return s.ChangeLife(ctx, model, must(s.Catalog(ctx)).NextLife(model, name, retired))
+	return s.ChangeLife(ctx, store.LifeChange{Model: model, Next: must(s.Catalog(ctx)).NextLife(model, name, retired)})
 }
 
 func onlyAnUnusedVersionIsRetired(ctx context.Context, t *testing.T, connect Connect) {
@@ -76,19 +76,19 @@ func aRetirementTakesNoLaterCopy(ctx context.Context, t *testing.T, connect Conn
 	check(c.Publish(ctx, "a", model))
 	overtaken := must(c.Catalog(ctx)).NextLife(model, "a", true)
 	check(c.Publish(ctx, "b", model))
-	refused(0, c.ChangeLife(ctx, model, overtaken))(t, "a retirement that a publication has overtaken", store.ErrSwitched)
+	refused(0, c.ChangeLife(ctx, store.LifeChange{Model: model, Next: overtaken}))(t, "a retirement that a publication has overtaken", store.ErrSwitched)
 	check(Retire(ctx, c, "a", model, true))
 	must(c.File(ctx, model, first))
 
 	late := must(c.Catalog(ctx)).NextLife(model, "b", true)
-	check(errors.Join(c.ChangeLife(ctx, model, late), c.ChangeLife(ctx, model, late)))
+	check(errors.Join(c.ChangeLife(ctx, store.LifeChange{Model: model, Next: late}), c.ChangeLife(ctx, store.LifeChange{Model: model, Next: late})))
 	refused(connect().File(ctx, model, first))(t, "the weights, once no name has them", store.ErrNotFound)
 	check(c.Publish(ctx, "fraud", model))
 	refused(0, Switch(ctx, c, model))(t, "a publication that a retirement has overtaken", store.ErrNotFound)
 
 	second := put()
 	check(errors.Join(Retire(ctx, c, "fraud", model, false), Switch(ctx, c, model)))
-	refused(0, c.ChangeLife(ctx, model, late))(t, "a retirement that was held up", store.ErrSwitched)
+	refused(0, c.ChangeLife(ctx, store.LifeChange{Model: model, Next: late}))(t, "a retirement that was held up", store.ErrSwitched)
 	must(c.File(ctx, model, second))
 	if life := must(c.Catalog(ctx)).Lives[model]; !slices.Equal(life.Retired, []string{"a", "b"}) {
 		t.Errorf("after it was published again: %+v", life)
@@ -112,7 +112,7 @@ func anOvertakenUploadSpoilsNoLaterCopy(ctx context.Context, t *testing.T, conne
 			publish()
 			return Retire(ctx, c, "fraud", model, false)
 		}))
-		check(c.ChangeLife(ctx, model, must(c.Catalog(ctx)).Lives[model])) // so that the late pieces are deleted now
+		check(c.ChangeLife(ctx, store.LifeChange{Model: model, Next: must(c.Catalog(ctx)).Lives[model]})) // so that the late pieces are deleted now
 		if lost := modelfile.Unreadable(ctx, connect(), model, time.Minute); len(lost) > 0 || !must(c.HasFiles(ctx, model, must(c.Catalog(ctx)).Lives[model])) {
 			t.Fatal(lost)
 		}

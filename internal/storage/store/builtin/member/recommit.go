@@ -115,7 +115,7 @@ func (r *recommitter) listRetired(ctx context.Context, h archive.Version) error 
 	if err != nil || catalog.NamesOf(h.Model) != nil {
 		return err
 	}
-	gone := &builtin.LifeChange{Model: h.Model, Next: store.Life{Serial: 1, Floor: 1, Retired: []string{h.Name}}}
+	gone := &store.LifeChange{Model: h.Model, Next: store.Life{Serial: 1, Floor: 1, Retired: []string{h.Name}}}
 	if _, err = r.v.Propose(ctx, state.Command{Life: gone}); err == nil {
 		_, err = r.v.Propose(ctx, state.Command{Catalog: &builtin.CatalogUpdate{Name: h.Name, Model: h.Model}})
 	}

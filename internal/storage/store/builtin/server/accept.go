@@ -34,15 +34,23 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 	if len(group) > builtin.MaxAccepts {
 		return nil, errTooMany
 	}
-	keys, size := make([]store.Key, len(group)), 0
+	keys, size, heardOf := make([]store.Key, len(group)), 0, uint64(0)
 	for i := range group {
 		if with := group[i].With; with < 0 || with >= len(group)-i {
 			return nil, store.ErrInvalid
 		}
 		keys[i], size = group[i].Request.Header.Key, size+len(group[i].Request.Codes)
+		heardOf = max(heardOf, group[i].Expired)
 	}
 	room := s.roomForWork()
+	var expired uint64
 	statuses, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) ([]store.Status, error) {
+		defer func() { expired = v.Machine().Meta().Expired.Segment }()
+		if v.Machine().Meta().Expired.Segment < heardOf { // or this store could call an ID taken that a copy of the call finds free
+			if err := v.Sync(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if !room {
 			return s.readLatest(ctx, v, keys)
 		}
@@ -65,7 +73,7 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 	for i, status := range statuses {
 		status.Fresh = status.Fresh && !answered[keys[i]]
 		answered[keys[i]] = answered[keys[i]] || status.Fresh
-		answers[i] = builtin.Answer{Status: status, Full: !room && status.State == store.Absent}
+		answers[i] = builtin.Answer{Status: status, Full: !room && status.State == store.Absent, Expired: expired}
 	}
 	return answers, nil
 }
@@ -73,9 +81,11 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 // record proposes the requests that seem new, and reads what came of the others. It returns nil if the proposal
 // was refused because the horizon had passed what it checked in the archive. The caller must then try again.
 func (s *server) record(ctx context.Context, v *voter.Voter, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
-	before, err := s.lookUp(ctx, v, keys)
-	if err != nil || allDecided(before.statuses) {
-		return before.statuses, err
+	before, err := s.lookUp(ctx, v, slices.Concat(keys, rivalsOf(group)))
+	if err != nil {
+		return nil, err
+	} else if own := before.statuses[:len(keys)]; allDecided(own) {
+		return own, nil
 	}
 	command, indexes, err := newAccept(v, before, group)
 	if err != nil {
@@ -124,12 +134,23 @@ func (s *server) record(ctx context.Context, v *voter.Voter, keys []store.Key, g
 	return statuses, nil
 }
 
-// newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the sets with
-// a request that is known, or whose version has been replaced, so that neither costs a write.
+// rivalsOf lists each Unless that is set.
+func rivalsOf(group []builtin.Submission) (rivals []store.Key) {
+	for i := range group {
+		if group[i].Unless != (store.Key{}) {
+			rivals = append(rivals, group[i].Unless)
+		}
+	}
+	return rivals
+}
+
+// newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the sets that the state would
+// refuse, so that those cost no write. known has the statuses of the group's requests, and then those of their rivals.
 func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *state.Accept, indexes []int, _ error) {
 	command, err := voter.Read(v, func(view *state.View) (*state.Accept, error) {
 		command, active := &state.Accept{Checked: known.checked, With: map[int]int{}, Expired: view.Meta.Expired.Time}, map[[2]string]store.Version{}
-		wanted := make([]bool, len(group))
+		command.Unless = map[int]store.Key{}
+		wanted, rivals := make([]bool, len(group)), known.statuses[len(group):]
 		for i := range group {
 			h := &group[i].Request.Header
 			asked := [2]string{h.ModelName, h.Key.Tenant}
@@ -140,7 +161,12 @@ func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *sta
 				}
 				active[asked] = version
 			}
-			wanted[i] = known.statuses[i].State == store.Absent && group[i].Since >= active[asked].Since && group[i].Request.Period.Time >= command.Expired
+			taken := known.statuses[i].Known()
+			if group[i].Unless != (store.Key{}) {
+				taken, rivals = taken || rivals[0].Known(), rivals[1:]
+			}
+			predatesExpiry := group[i].Expired != view.Meta.Expired.Segment || group[i].Request.Period.Time < command.Expired
+			wanted[i] = !taken && !predatesExpiry && group[i].Since >= active[asked].Since
 		}
 		for first, end := 0, 0; first < len(group); first = end {
 			if end = first + 1 + group[first].With; slices.Contains(wanted[first:end], false) {
@@ -150,6 +176,9 @@ func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *sta
 				command.With[len(indexes)] = with
 			}
 			for i := first; i < end; i++ {
+				if group[i].Unless != (store.Key{}) {
+					command.Unless[len(indexes)] = group[i].Unless
+				}
 				command.Candidates, indexes = append(command.Candidates, state.NewCandidate(&group[i])), append(indexes, i)
 			}
 		}

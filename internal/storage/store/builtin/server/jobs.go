@@ -46,7 +46,7 @@ func (s *server) dropUpload(ctx context.Context, u store.Upload) (builtin.None, 
 func (s *server) acceptJob(ctx context.Context, j builtin.NewJob) (store.JobStatus, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (store.JobStatus, error) {
 		for {
-			accept := &state.AcceptJob{Epoch: v.Machine().Meta().Epoch, NewJob: j}
+			accept := &state.AcceptJob{Epoch: v.Machine().Meta().Epoch, NewJob: j, NoteRefusal: true}
 			// An upload that is gone stays so. Its pieces may be gone too, and the command will say what became of it.
 			whole, err := query(ctx, s, func(view *state.View) (bool, error) {
 				uploads, err := view.Uploads()
@@ -57,8 +57,13 @@ func (s *server) acceptJob(ctx context.Context, j builtin.NewJob) (store.JobStat
 			}
 			accept.Checked = v.Machine().Meta().Filed
 			known, err := s.jobs(ctx, v, []store.Key{j.Job.Key})
-			if first := known[j.Job.Key]; first != nil {
+			if first := known[j.Job.Key]; first != nil && !whole {
 				return *first, nil
+			} else if first != nil { // a late copy of this call could take the name once the first job has expired
+				if _, err := s.dropUpload(ctx, store.Upload{Number: j.Job.Upload}); err != nil {
+					return store.JobStatus{}, err
+				}
+				continue
 			}
 			if whole && err == nil {
 				err = s.syncer.HoldPiecesOnMajority(ctx, store.PiecesOf([]store.JobStatus{{Job: j.Job}}))
@@ -66,7 +71,8 @@ func (s *server) acceptJob(ctx context.Context, j builtin.NewJob) (store.JobStat
 			if err != nil {
 				return store.JobStatus{}, err
 			}
-			if result, err := v.Propose(ctx, state.Command{AcceptJob: accept}); !result.Refused {
+			result, err := v.Propose(ctx, state.Command{AcceptJob: accept})
+			if anotherWasFirst := result.Job != nil && result.Job.Upload != j.Job.Upload; !result.Refused && !anotherWasFirst {
 				return jobOf(result, err)
 			}
 		}
@@ -108,12 +114,12 @@ func (s *server) job(ctx context.Context, key store.Key) (store.JobStatus, error
 	})
 }
 
-func (s *server) cancelJob(ctx context.Context, key store.Key) (store.JobStatus, error) {
-	j, err := jobOf(s.propose(ctx, state.Command{CancelJob: &key}))
+func (s *server) cancelJob(ctx context.Context, c builtin.Cancellation) (store.JobStatus, error) {
+	j, err := jobOf(s.propose(ctx, state.Command{CancelJob: &c}))
 	if !errors.Is(err, store.ErrNotFound) {
 		return j, err
 	}
-	if j, err = s.job(ctx, key); j.Open() { // so it was accepted after the cancellation
+	if j, err = s.job(ctx, c.Job); err == nil && (j.Open() || !j.Accepted.Equal(c.Accepted)) { // the job may have been filed
 		return store.JobStatus{}, store.ErrNotFound
 	}
 	return j, err

@@ -54,7 +54,7 @@ func TestABackupHasTheOpenJobsAndNoOtherPiece(t *testing.T) {
 	must(d.client.Finish(d.ctx, storetest.Lines(j, 1)))
 	for what, change := range map[string]func(){
 		"a job":          func() { d.acceptJob("undone") },
-		"a cancellation": func() { must(d.client.CancelJob(d.ctx, j.Key)) },
+		"a cancellation": func() { must(d.client.CancelJob(d.ctx, j.Key, j.Accepted)) },
 	} {
 		check(d.takeBackup(dir))
 		change()

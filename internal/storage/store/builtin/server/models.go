@@ -118,7 +118,7 @@ func (s *server) elect(ctx context.Context, request store.ElectRequest) (store.L
 	return result.Leader, err
 }
 
-func (s *server) changeLife(ctx context.Context, change builtin.LifeChange) (builtin.None, error) {
+func (s *server) changeLife(ctx context.Context, change store.LifeChange) (builtin.None, error) {
 	result, err := s.propose(ctx, state.Command{Life: &change})
 	return builtin.None{}, cmp.Or(err, result.Err)
 }

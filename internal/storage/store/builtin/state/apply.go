@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -37,8 +36,10 @@ func (t *txn) apply(c Command) Result {
 		return t.upload(c.Upload)
 	case c.AcceptJob != nil:
 		return t.acceptJob(c.AcceptJob)
+	case c.CancelNamed != nil:
+		return t.cancelJob(*c.CancelNamed, nil)
 	case c.CancelJob != nil:
-		return t.cancelJob(*c.CancelJob)
+		return t.cancelJob(c.CancelJob.Job, &c.CancelJob.Accepted)
 	case c.GiveUp != nil:
 		t.giveUp(c.GiveUp)
 	case c.Link != nil:
@@ -78,7 +79,12 @@ func (t *txn) accept(a *Accept) Result {
 		return refused
 	}
 	recorded, active := make([]bool, len(a.Candidates)), map[[2]string]store.Version{}
-	barred := func(c Candidate) bool {
+	known := func(key store.Key) bool {
+		_, has := t.get(entryKey(key))
+		return has
+	}
+	barred := func(i int) bool {
+		c := &a.Candidates[i]
 		asked := [2]string{c.ModelName, c.Key.Tenant}
 		version, looked := active[asked]
 		if !looked {
@@ -88,19 +94,19 @@ func (t *txn) accept(a *Accept) Result {
 		if version.Since == 0 || version.Model != c.Model || version.Since != c.Since {
 			return true
 		}
-		key := entryKey(c.Key)
-		if _, known := t.get(key); known {
-			return true
-		}
-		return false
+		rival, hasRival := a.Unless[i]
+		return known(c.Key) || hasRival && known(rival)
 	}
 	for i := 0; i < len(a.Candidates); i++ {
-		c, with := a.Candidates[i], min(max(a.With[i], 0), len(a.Candidates)-i-1)
-		if slices.ContainsFunc(a.Candidates[i:i+1+with], barred) {
+		with, free := min(max(a.With[i], 0), len(a.Candidates)-i-1), true
+		for k := i; k <= i+with && free; k++ {
+			free = !barred(k)
+		}
+		if !free {
 			i += with
 			continue
 		}
-		t.record(c)
+		t.record(a.Candidates[i])
 		recorded[i] = true
 	}
 	return Result{Recorded: recorded}
@@ -217,23 +223,23 @@ func (t *txn) publish(u *builtin.CatalogUpdate) {
 	t.promise(publishedTable.ofModel(u.Model, u.Name), codec.Marshal(publication{u.Name, u.Model, t.meta.Applied.Index}))
 }
 
-const switchRefused = "refused"
+const wasRefused = "refused"
 
 // activate is refused if the model has not been published under the name, or another switch has overtaken this one.
 func (t *txn) activate(u *builtin.CatalogUpdate) Result {
-	verdict, repeat := t.get(switchTable.key(u.Switch))
+	verdict, repeat := t.get(verdictTable.key(u.Switch))
 	if repeat {
-		return Result{Refused: string(verdict) == switchRefused}
+		return Result{Refused: string(verdict) == wasRefused}
 	}
 	if _, published := t.get(publishedTable.ofModel(u.Model, u.Name)); !published || t.life(u.Model).IsRetired(u.Name) {
-		t.set(switchTable.key(u.Switch), []byte(switchRefused)) // another attempt may come after the publication
+		t.set(verdictTable.key(u.Switch), []byte(wasRefused)) // another attempt may come after the publication
 		return refused
 	}
 	active := t.activeOf(u.Name)
 	if u.After != nil && *u.After != active.Last(u.Name) {
 		return Result{Refused: true, Overtaken: true}
 	}
-	t.promise(switchTable.key(u.Switch), nil)
+	t.promise(verdictTable.key(u.Switch), nil)
 	for slot := range active {
 		t.delete(activeTable.key(slot))
 	}

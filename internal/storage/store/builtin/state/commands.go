@@ -31,9 +31,11 @@ type Command struct {
 
 	Upload    *Upload    `cbor:"14,keyasint,omitempty"`
 	AcceptJob *AcceptJob `cbor:"15,keyasint,omitempty"`
-	CancelJob *store.Key `cbor:"16,keyasint,omitempty"`
+	// CancelNamed cancels whichever job has a name. It is only in the logs of earlier releases.
+	CancelNamed *store.Key            `cbor:"16,keyasint,omitempty"`
+	CancelJob   *builtin.Cancellation `cbor:"17,keyasint,omitempty"`
 
-	Life *builtin.LifeChange `cbor:"20,keyasint,omitempty"`
+	Life *store.LifeChange `cbor:"20,keyasint,omitempty"`
 	// Format raises Meta.Format. No earlier release can apply it.
 	Format *store.Format `cbor:"21,keyasint,omitempty"`
 	GiveUp *GiveUp       `cbor:"30,keyasint,omitempty"`
@@ -66,6 +68,8 @@ type Accept struct {
 	Candidates []Candidate
 	// With says, by a candidate's index, how many after it are recorded together with it, or else none of them.
 	With map[int]int `cbor:",omitempty"`
+	// Unless has, by a candidate's index, a key that must be new too. That key has no outcome up to Checked either.
+	Unless map[int]store.Key `cbor:",omitempty"`
 	// Expired is the time of Meta.Expired as the proposer had it, before which no candidate's period comes. It is refused if that has changed.
 	Expired int64 `cbor:",omitempty"`
 }
@@ -217,5 +221,5 @@ func ParseForLease(data []byte) (Command, bool) {
 // Promises reports whether a command may raise Meta.Promises.
 func (c Command) Promises() bool {
 	return c.Accept != nil || c.Commit != nil || c.Link != nil || c.Catalog != nil || c.Tokens != nil ||
-		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelJob != nil || c.Format != nil || c.GiveUp != nil
+		c.Life != nil || c.Keyring != nil || c.AcceptJob != nil || c.CancelNamed != nil || c.CancelJob != nil || c.Format != nil || c.GiveUp != nil
 }

@@ -56,8 +56,8 @@ func (c *collector) add(key, value []byte) (err error) {
 		c.Catalog.Active[name] = active
 	case lifeTable:
 		err = c.Catalog.AddLife(key[1:], value)
-	case switchTable:
-		if string(value) != switchRefused {
+	case verdictTable:
+		if string(value) != wasRefused {
 			c.Changes = append(c.Changes, name)
 		}
 	case cachedTable:
@@ -177,7 +177,7 @@ func (t *txn) load(c *store.Contents) {
 		t.set(cachedTable.ofModel(name.Model, name.Name), data)
 	}
 	for _, name := range c.Changes {
-		t.promise(switchTable.key(name), nil)
+		t.promise(verdictTable.key(name), nil)
 	}
 	t.changeTokens(&c.Tokens)
 	t.offerKeyring(&c.Keyring)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -25,6 +26,8 @@ type AcceptJob struct {
 	// Checked is the segment up to which no job of that name has been filed, or else it has expired. The command is refused if that is short of Meta.Filed.
 	Checked uint64 `cbor:",omitempty"`
 	builtin.NewJob
+	// NoteRefusal is unset only in the logs of earlier releases, which must give the state that they gave then.
+	NoteRefusal bool `cbor:",omitempty"`
 }
 
 // A holding is what a tenant has of its bounds.
@@ -103,7 +106,11 @@ func (t *txn) acceptJob(a *AcceptJob) Result {
 		return Result{Err: store.ErrSwitched}
 	case j == nil:
 		return Result{Err: store.ErrUploadGone}
-	case t.holding(u.Tenant).Jobs >= store.MaxOpenJobs:
+	case u.Refused, t.holding(u.Tenant).Jobs >= store.MaxOpenJobs:
+		if a.NoteRefusal {
+			u.Refused = true
+			t.set(uploadTable.numbered(u.Number), codec.Marshal(u))
+		}
 		return Result{Err: store.ErrTooMuch}
 	}
 	t.dropUpload(&u)
@@ -112,9 +119,9 @@ func (t *txn) acceptJob(a *AcceptJob) Result {
 	return Result{Job: j}
 }
 
-func (t *txn) cancelJob(key store.Key) Result {
+func (t *txn) cancelJob(key store.Key, accepted *time.Time) Result {
 	j := t.job(key)
-	if j == nil {
+	if j == nil || accepted != nil && !j.Accepted.Equal(*accepted) {
 		return Result{Err: store.ErrNotFound}
 	}
 	if j.Open() && !j.Cancelled {

@@ -29,17 +29,26 @@ func mentioning[T any](t *txn, in table, model store.Digest) (found []T) {
 	return found
 }
 
-func (t *txn) changeLife(c *builtin.LifeChange) error {
+func (t *txn) changeLife(c *store.LifeChange) error {
 	catalog := store.Catalog{Published: inOrder(mentioning[publication](t, publishedTable, c.Model)), Active: store.Active{}}
 	catalog.Lives = map[store.Digest]store.Life{c.Model: t.life(c.Model)}
 	for name := range catalog.Published {
 		maps.Copy(catalog.Active, t.activeOf(name))
 	}
-	var ring store.Keyring
-	t.decode(keyringTable.key(""), &ring)
-	open, jobs := t.openFor(c.Model)
-	if isNew, err := catalog.CheckLife(c.Model, c.Next, open, jobs, ring.Disposal.Erased...); !isNew {
-		return err
+	verdictKey := verdictTable.key(fmt.Sprintf("%x", c.ID()))
+	_, refused := t.get(verdictKey)
+	isNew, verdict := catalog.CheckLife(*c, refused, nil, nil) // which spares a search of an active version's many requests
+	if isNew {
+		var ring store.Keyring
+		t.decode(keyringTable.key(""), &ring)
+		open, jobs := t.openFor(c.Model)
+		isNew, verdict = catalog.CheckLife(*c, refused, open, jobs, ring.Disposal.Erased...)
+	}
+	if c.MustRecord(verdict) {
+		t.set(verdictKey, []byte(wasRefused))
+	}
+	if !isNew {
+		return verdict
 	}
 	t.set(lifeTable.ofModel(c.Model, ""), codec.Marshal(c.Next))
 	for _, list := range mentioning[builtin.FileBlobs](t, fileTable, c.Model) {

@@ -105,7 +105,7 @@ const (
 	publishedTable table = 'p' // by a model and a name, a publication
 	jobOrderTable  table = 'q' // by a tenant and a job's number, the job's name
 	recentTable    table = 'r' // by the number of a segment after the horizon, the keys that it decides
-	switchTable    table = 's' // by a switch's nonce, nothing if it was made, or else switchRefused
+	verdictTable   table = 's' // by a switch's or a retirement's ID, nothing if it was made, or else wasRefused
 	limitsTable    table = 't' // by a tenant and a serial number, its store.Limits
 	uploadTable    table = 'u' // by its number, a store.UploadRecord
 	revokedTable   table = 'v' // by a token's hash, nothing
