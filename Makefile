@@ -160,7 +160,8 @@ check-noise:
 
 # Random histories of backups, restores, upgrades, keys and old disks. make test plays the first six, at half this length.
 HISTORIES ?= 200
-check-histories: servers .venv/installed
+check-histories: servers kafka .venv/installed
+	SLICEPROOF_KAFKA=$(CURDIR)/.cache/kafka go test -count 1 -timeout 1h -parallel 4 ./test/relay -run Histories -histories 20
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 16 ./test/histories -seed $(SEED) -seeds $(HISTORIES) -steps 10
 
 # Runs a command of the checker in a new folder, which is kept only if it fails.

@@ -222,6 +222,9 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d)", e.Detail, e.Status)
 }
 
+// ByProxy reports whether the refusal is not a gateway's, but that of a proxy before it. It then says nothing of the request.
+func (e *Error) ByProxy() bool { return e.byProxy }
+
 // Is reports whether target is an *Error with the same status.
 func (e *Error) Is(target error) bool {
 	t, ok := target.(*Error)

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -91,6 +93,11 @@ func (c *relayCmd) relay() (_ *relay.Relay, err error) {
 		return nil, err
 	} else if r.Network.Pinned[""] != nil {
 		return nil, errUnnamedPin
+	}
+	if names := slices.Sorted(maps.Keys(r.Network.Pinned)); c.Name == "" && len(names) == 1 {
+		r.Model = names[0]
+	} else if c.Name != "" && !slices.Contains(names, c.Name) {
+		return nil, fmt.Errorf("--name is %q, and --model pins only %q", c.Name, names)
 	}
 	r.Network.SaltKey, err = c.existingSaltKey()
 	return r, err

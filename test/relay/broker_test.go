@@ -16,9 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -97,14 +96,12 @@ func (b *broker) client(t *testing.T, options ...kgo.Opt) *kgo.Client {
 	return kafka
 }
 
-func (b *broker) create(t *testing.T, topics ...string) {
-	request := kmsg.NewPtrCreateTopicsRequest()
-	for _, name := range topics {
-		request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{Topic: name, NumPartitions: 4, ReplicationFactor: 1})
-	}
-	for _, topic := range e2e.Must(request.RequestWith(t.Context(), b.client(t))).Topics {
-		e2e.Check(t, kerr.ErrorForCode(topic.ErrorCode))
-	}
+func (b *broker) admin(t *testing.T) *kadm.Client { return kadm.NewClient(b.client(t)) }
+
+func (b *broker) create(t *testing.T, topics ...string) { b.createWith(t, nil, topics...) }
+
+func (b *broker) createWith(t *testing.T, settings map[string]*string, topics ...string) {
+	e2e.Check(t, e2e.Must(b.admin(t).CreateTopics(t.Context(), 4, 1, settings, topics...)).Error())
 }
 
 // A reader collects the committed records of a topic.

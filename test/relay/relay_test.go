@@ -62,11 +62,17 @@ func (s *shop) flags(name string) string {
 }
 
 func (s *shop) relay(t *testing.T, flags ...any) *exec.Cmd {
+	cmd := s.start(t, flags...)
+	t.Cleanup(func() { cmd.Wait() })
+	return cmd
+}
+
+// start is relay, for a caller that waits for the process.
+func (s *shop) start(t *testing.T, flags ...any) *exec.Cmd {
 	cmd := s.Command(t.Context(), append(flags, "--model", s.model)...)
 	cmd.Env = append(cmd.Env, "SLICEPROOF_BROKERS="+s.addr, "SLICEPROOF_WEBHOOK_SECRET="+secret, "SLICEPROOF_KAFKA_USER=relay", "SLICEPROOF_KAFKA_PASSWORD=secret")
 	cmd.Stderr = t.Output()
 	e2e.Check(t, cmd.Start())
-	t.Cleanup(func() { cmd.Wait() })
 	return cmd
 }
 
@@ -206,6 +212,8 @@ func (s *shop) refusals(t *testing.T) {
 	s.Refused(t, `"misspelt"`, flags, s.model, "--to misspelt")
 	s.Run(t, 2, nil, flags, s.model, "--to wait-out --salt-key absent.key")
 	s.Run(t, 2, nil, flags, s.model, "--to wait")
+	s.Refused(t, `--name is "fraud", and --model pins only ["Fraud"]`, flags, fmt.Sprint("Fraud=", s.model), "--to wait-out")
+	s.Refused(t, "no model of the names that --model pins", flags, s.model, "--to wait-out --name Fraud")
 	s.Run(t, 2, nil, flags, s.model, "--webhook http://127.0.0.1:1")
 	relay, out := s.relay(t, s.flags("wait"), "--to wait-out"), s.reader(t, "wait-out")
 	e2e.Eventually(t, func() bool { return out.count(t) == 4 })
@@ -244,10 +252,20 @@ func (s *shop) webhook(t *testing.T) {
 	var victim *exec.Cmd
 	calls, unauthorized, taken := 0, true, map[string]string{}
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var event struct{ Data receipt.Result }
+		var event struct {
+			Data   receipt.Result
+			Record struct {
+				Source string
+				Key    []byte
+			}
+		}
 		body, cut := io.ReadAll(r.Body)
 		if err := errors.Join(e2e.Must(webhooks.NewWebhook(secret)).Verify(body, r.Header), json.Unmarshal(body, &event)); err != nil && cut == nil {
 			t.Error(err)
+		}
+		if key, id := string(event.Record.Key), event.Data.ID; cut == nil &&
+			(key == "" || !strings.HasPrefix(event.Record.Source, "hook/") || strings.HasPrefix(id, "hook.") && id != "hook."+key) {
+			t.Errorf("the event does not say which record it is for: %s", body)
 		}
 		mu.Lock()
 		defer mu.Unlock()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -63,19 +64,39 @@ func NewWebhook(address, secret string) (*Webhook, error) {
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-// deliver returns once the receiver has taken a result, or has answered in a way that no later call would change.
-// A call keeps its turn through its pauses, so a receiver that is down is not flooded.
-func (w *Webhook) deliver(ctx context.Context, m message, log *slog.Logger) error {
+// A source tells a receiver which record a result is for. Keys and values may be any bytes, so JSON has them in base64.
+type source struct {
+	Place   string        `json:"source"`
+	Key     []byte        `json:"key"`
+	Headers []eventHeader `json:"headers"`
+}
+
+type eventHeader struct {
+	Key   string `json:"key"`
+	Value []byte `json:"value"`
+}
+
+// deliver returns the size of the event, once the receiver has taken it, or has answered in a way that no later call would change.
+func (w *Webhook) deliver(ctx context.Context, claim *kgo.Record, m message, log *slog.Logger) (int, error) {
+	from := source{Place: placeOf(claim), Key: claim.Key, Headers: []eventHeader{}}
+	for _, header := range sendersHeaders(claim) {
+		from.Headers = append(from.Headers, eventHeader(header))
+	}
+	body, err := json.Marshal(map[string]any{"type": "claim.scored", "timestamp": time.Now().UTC(), "data": m, "record": from})
+	if err != nil {
+		return 0, err
+	}
+	// A message's ID may have no full stop, and a request's may.
+	id := fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q %v", m.Tenant, m.ID, m.InputCommitment)))
+	return len(body), w.insist(ctx, id, body, log)
+}
+
+// insist keeps its turn through its pauses, so a receiver that is down is not flooded.
+func (w *Webhook) insist(ctx context.Context, id string, body []byte, log *slog.Logger) error {
 	if err := w.calls.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.calls.Release(1)
-	body, err := json.Marshal(map[string]any{"type": "claim.scored", "timestamp": time.Now().UTC(), "data": m})
-	if err != nil {
-		return err
-	}
-	// A message's ID may have no full stop, and a request's may.
-	id := fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q %v", m.Tenant, m.ID, m.InputCommitment)))
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		status, asked, err := w.post(ctx, id, body)
 		switch {
