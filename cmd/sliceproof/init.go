@@ -37,8 +37,8 @@ type initCmd struct {
 	BasePort       int            `default:"8440" help:"Ports run upward from here on each host. 0 takes free ports of this machine."`
 	Deadline       time.Duration  `default:"90s" help:"The time in which an accepted request should have its result."`
 	TargetLatency  time.Duration  `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
-	Retention      *time.Duration `placeholder:"D" help:"Delete outcomes once they are this old, from 1s to 3650d. Their IDs are then free. Default: keep them all."`
-	From           string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key. It keeps its master key, unless you name another."`
+	Retention      *time.Duration `placeholder:"D" help:"Delete outcomes once they are this old, from 1s to 3650d. Their IDs are then free. 0, the default, keeps them all."`
+	From           string         `type:"path" placeholder:"D" help:"The folder of a cluster whose backup this one will take. Its tenants get new tokens, in place of --tenants, and its log a new key. It keeps its master key, retention, deadline, target latency and limits on provers, unless you name others."`
 	MasterKey      string         `type:"path" placeholder:"FILE" help:"32 random bytes in hex. No store, database, bucket or backup can then be read without them, so keep a copy."`
 
 	externalFlags
@@ -58,12 +58,19 @@ type initCmd struct {
 	PublicKey  string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"The same for its key."`
 	PublicCA   string `group:"A public certificate from another authority" name:"public-ca" type:"path" placeholder:"FILE" help:"That authority's certificate, here. Default: the system's roots."`
 	PublicURL  string `group:"A public certificate from another authority" placeholder:"https://…" help:"A load balancer that the certificate names. Commands then call it in place of each gateway."`
+
+	// given has the names of the flags on the command line.
+	given map[string]bool
 }
 
 // Validate is called by kong. It refuses an empty flag, as from a shell variable that is unset, which would pass for one that was left out.
 func (c *initCmd) Validate(parsed *kong.Context) error {
+	c.given = map[string]bool{}
 	for _, given := range parsed.Path {
-		if given.Flag != nil && parsed.FlagValue(given.Flag) == "" {
+		if given.Flag == nil {
+			continue
+		}
+		if c.given[given.Flag.Name] = true; parsed.FlagValue(given.Flag) == "" {
 			return fmt.Errorf("--%s can't be empty", given.Flag.Name)
 		}
 	}
@@ -89,7 +96,7 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 		Schedulers: c.Schedulers, Sealers: c.Sealers, SchedulerHosts: c.SchedulerHosts, SealerHosts: c.SealerHosts,
 		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA, PublicURL: c.PublicURL,
 	}
-	if c.Retention != nil {
+	if c.Retention != nil && *c.Retention != 0 {
 		plan.Retention = *c.Retention
 		if err := cluster.CheckPeriod("--retention", plan.Retention); err != nil {
 			return nil, usageError(err)
@@ -111,6 +118,7 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 				con.note("warning: the new cluster gets no master key, since the old one's keys can't be read (%v). If that had one, add --master-key.", err)
 			}
 		}
+		c.inheritSettings(ctx, con, &plan)
 		if unheard, err := access.Recall(ctx, &plan); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
 		} else if unheard != nil {
@@ -140,6 +148,29 @@ func (c *initCmd) layOut(ctx context.Context, con *console) (*deploy.Layout, err
 		return nil, usageError(err)
 	}
 	return deploy.Init(c.Dir, plan)
+}
+
+// inheritSettings gives a plan the old cluster's settings, where no flag has named others.
+func (c *initCmd) inheritSettings(ctx context.Context, con *console, plan *deploy.Plan) {
+	old := plan.From.Settings()
+	if !c.given["deadline"] {
+		plan.Deadline = cmp.Or(old.Deadline, plan.Deadline)
+	}
+	if !c.given["target-latency"] {
+		plan.TargetLatency = cmp.Or(old.TargetLatency, plan.TargetLatency)
+	}
+	if !c.given["max-replicas"] {
+		plan.MaxReplicas = cmp.Or(old.MaxReplicas, plan.MaxReplicas)
+	}
+	if !c.given["max-prover-cores"] {
+		plan.MaxProverCores = old.MaxProverCores
+	}
+	if c.Retention == nil {
+		plan.Retention, plan.RetentionIsInherited = access.RecallRetention(ctx, plan.From, old.Retention), true
+	}
+	if plan.RetentionIsInherited && plan.Retention > 0 {
+		con.note("The new cluster deletes outcomes after %v, as the old one does. To keep them all, lay it out with --retention 0.", cluster.Duration{Duration: plan.Retention})
+	}
 }
 
 const storesOfOneSite, storesOfThreeZones = 3, 6

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,9 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context, con *console) error {
+	if c.AsOf.start != c.AsOf.end { // A day's end comes after that day's intruder, and so may its start in UTC.
+		return usageError(errors.New("--as-of needs a time of day and its zone, as in 2027-01-31T09:00:00Z"))
+	}
 	err := c.restore(ctx, con)
 	if history.IsBucket(c.Backup) && errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
@@ -125,8 +129,16 @@ func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 		return err
 	}
 	inherited, ended := access.Inherited(ctx, c.Dir, held)
-	revoked.Merge(inherited)
+	if revoked.Merge(inherited); !c.AsOf.end.IsZero() {
+		revoked.Merge(access.Tightened(ctx, c.Dir, held, revoked))
+		warnOfLaterLimits(con, held, revoked)
+	}
 	if m.EndedInNew = ended; !isOwn {
+		if together { // or else --for-hosts does
+			if err := c.keepSettings(con, held); err != nil {
+				return err
+			}
+		}
 		if m.IssuedInNew, err = c.carryTokens(held, revoked, together); err != nil {
 			return err
 		}
@@ -172,7 +184,7 @@ func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 		}
 	} else if c.KeepTokens {
 		con.note("The cluster goes on from another's backup of %s, and takes its tenants' tokens, but no other token or certificate. Switch that one off for good. "+
-			"Revoke again any token that was revoked since. The tenants need the log's key and ca.pem from the new cluster's folder.", when)
+			"Revoke again any token that was revoked since. `token revoke TENANT.kept` ends only a tenant's old first token. The tenants need the log's key and ca.pem from the new cluster's folder.", when)
 	} else {
 		con.note("The cluster goes on from another's backup of %s, and takes none of its tokens or certificates. Switch that one off for good. "+
 			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
@@ -209,6 +221,36 @@ func warnOfLaterErasures(con *console, backup *store.Contents, known store.Token
 		con.note("warning: these tenants were erased after the backup, and will be again once the nodes start: %s. If an intruder may have done that, "+
 			"start nothing. Restore on a clean machine, into a cluster that is laid out without --from.", strings.Join(later, ", "))
 	}
+}
+
+func warnOfLaterLimits(con *console, backup *store.Contents, known store.Tokens) {
+	if later := slices.Sorted(maps.Keys(known.Beyond(backup.Tokens).Limits)); len(later) > 0 {
+		con.note("warning: the limits of these tenants and models changed after the backup, and only what restricts is kept of that: %s.", strings.Join(later, ", "))
+	}
+}
+
+// keepSettings says what a new cluster will not get of a backup's cluster. It starts no deletion that nobody has asked for,
+// since the retention may have been lengthened after the backup.
+func (c *restoreCmd) keepSettings(con *console, backup *store.Contents) error {
+	own, old, err := access.KeepRetention(c.Dir, backup)
+	if err != nil {
+		return err
+	}
+	describe := func(retention time.Duration) string {
+		if retention == 0 {
+			return "none"
+		}
+		return cluster.Duration{Duration: retention}.String()
+	}
+	if own != old {
+		con.note("warning: the backup's cluster had the retention %s, and this one has %s. To change that, set `retention` in the node.json "+
+			"of each gateway and scheduler before you start them.", describe(old), describe(own))
+	}
+	if access.LacksFirstTokens(c.Dir, backup) {
+		con.note("warning: a backup from before 0.3.0 lacks the tenants that its cluster was laid out with, so those keep no token, and may get no new one. " +
+			"Lay this cluster out with --from, or give each a token with `tenant add`.")
+	}
+	return nil
 }
 
 // warnOfUndoneDeletions ends a command that may have taken the cluster back to before an erasure or an expiry.
@@ -290,7 +332,9 @@ func (c *restoreCmd) prepareHosts(ctx context.Context, con *console) error {
 		revoked, _ := access.Remembered(c.Dir, held) // whose failure stops each host's restore
 		inherited, _ := access.Inherited(ctx, c.Dir, held)
 		revoked.Merge(inherited)
-		_, err = c.carryTokens(held, revoked, false)
+		if _, err = c.carryTokens(held, revoked, false); err == nil {
+			err = c.keepSettings(con, held)
+		}
 	}
 	if err == nil {
 		con.result(describeBackup(m), "Nothing has been restored yet.")

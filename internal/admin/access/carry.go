@@ -44,7 +44,9 @@ func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (i
 			laidOut, _ := FirstTokens(from.Dir) // which a backup of an earlier release lacks
 			old.Merge(store.Tokens{Issued: laidOut})
 		}
-		for _, g := range grant.All(nil, &old) {
+		grants := grant.All(nil, &old)
+		old.Merge(store.Tokens{Revoked: revokedSince(backup, grants, l.Forebears, since)})
+		for _, g := range grants {
 			if g.Role != api.Tenant || g.IsRevoked(&old) || g.Ended(nil, backup.Taken) != "" || slices.Contains(backup.Keyring.Disposal.Erased, g.Tenant) {
 				continue
 			}
@@ -55,18 +57,33 @@ func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (i
 				issued[hash] = g.Tenant
 			}
 			if keep {
-				maps.Copy(issued, grant.Issue(renamed(g.Token), g.Hash, "").Issued)
+				maps.Copy(issued, grant.Issue(grant.AsKept(g.Token), g.Hash, "").Issued)
 			}
 		}
 		return nil
 	})
 }
 
-// renamed leaves a tenant's own name to its new token, so that the old one can be revoked alone.
-func renamed(t api.Token) api.Token {
-	kept := t
-	if kept.Name += ".kept"; t.Name != t.Tenant || grant.Check(kept) != nil {
-		return t
+// revokedSince returns the hashes of those of a backup's tokens that have been revoked in its own cluster, or in one that came after that.
+// A later cluster may never have had the token, so its notes count too.
+func revokedSince(backup *store.Contents, grants []grant.Grant, forebears []deploy.Forebear, since store.Tokens) map[string]bool {
+	own := slices.IndexFunc(forebears, func(f deploy.Forebear) bool { return f.Cluster == backup.Cluster })
+	later := store.Tokens{}
+	later.Merge(since)
+	for _, f := range forebears[max(own, 0):] {
+		later.Merge(store.Tokens{Revoked: f.Revoked})
 	}
-	return kept
+	revoked := later.Beyond(backup.Tokens).Revoked
+	maps.Copy(revoked, grant.Missed(grants, revoked))
+	return revoked
+}
+
+// LacksFirstTokens reports whether a restore into the cluster in dir may not know the tokens that a backup's cluster was laid out with.
+func LacksFirstTokens(dir string, backup *store.Contents) bool {
+	l, err := deploy.Load(dir)
+	if err != nil || len(backup.FirstTokens) > 0 || backup.Format >= store.FirstNumbered {
+		return false
+	}
+	from := folderOf(backup.Cluster, l)
+	return from == nil || from == l
 }

@@ -43,3 +43,16 @@ func TestANewClusterTakesOnlyTenantsTokensThatWorkAndOnlyIfAsked(t *testing.T) {
 		t.Errorf("it keeps %v", names)
 	}
 }
+
+func TestABackupOfAnEarlierReleaseNeedsItsFolderForItsFirstTokens(t *testing.T) {
+	plan := deploy.Plan{Stores: 1, Gateways: 1, Tenants: 1, Deadline: time.Minute}
+	old, alone, heir := t.TempDir(), t.TempDir(), t.TempDir()
+	must(deploy.Init(alone, plan))
+	plan.From = must(deploy.Init(old, plan))
+	must(deploy.Init(heir, plan))
+	earlier := &store.Contents{Cluster: must(deploy.LoadAdmin(old)).Cluster}
+	later := &store.Contents{Cluster: earlier.Cluster, Format: store.FirstNumbered}
+	if got := []bool{LacksFirstTokens(alone, earlier), LacksFirstTokens(heir, earlier), LacksFirstTokens(alone, later)}; !slices.Equal(got, []bool{true, false, false}) {
+		t.Error("they are said to be lacking:", got)
+	}
+}

@@ -19,8 +19,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
-// Recall adds to a plan's old layout, in memory, the restrictions that its cluster.json lacks. The new folder gets the erasures,
-// since the old one may be gone by the time of a restore.
+// Recall adds to a plan's old layout, in memory, the restrictions that its cluster.json lacks. The new folder gets the erasures
+// and the revocations, since the old one may be gone by the time of a restore.
 //
 // It also lists the plan's tenants. unheard says that the old storage gave no answer, so that only those in its cluster.json are known.
 func Recall(ctx context.Context, plan *deploy.Plan) (unheard, _ error) {
@@ -29,6 +29,11 @@ func Recall(ctx context.Context, plan *deploy.Plan) (unheard, _ error) {
 	if err := remember(plan.From, known); err != nil {
 		return nil, err
 	}
+	old := deploy.Forebear{Revoked: plan.From.Revoked}
+	if own, err := deploy.LoadAdmin(plan.From.Dir); err == nil {
+		old.Cluster = own.Cluster
+	}
+	plan.From.Forebears = append(plan.From.Forebears, old)
 	if unheard == nil {
 		plan.FromTenants, unheard = Tenants(ctx, plan.From)
 	}
@@ -38,16 +43,23 @@ func Recall(ctx context.Context, plan *deploy.Plan) (unheard, _ error) {
 	return unheard, nil
 }
 
-// Inherited returns the restrictions of a backup's cluster, if the one in dir was laid out from that. It also returns the hashes of the
-// new tokens of the tenants that have been revoked there since.
+// Inherited returns the restrictions of the cluster that the one in dir was laid out from, unless the backup is of the one in dir.
+// If it is of the other, Inherited also returns the hashes of the new tokens of the tenants that have been revoked there since.
 func Inherited(ctx context.Context, dir string, backup *store.Contents) (none store.Tokens, ended map[string]bool) {
 	l, err := deploy.Load(dir)
 	if err != nil {
 		return none, nil
 	}
 	old := folderOf(backup.Cluster, l)
-	if old == nil || old == l {
+	if old == l {
 		return none, nil
+	} else if old == nil { // The cluster in between may have kept the backup's tokens.
+		between, err := deploy.Load(l.From)
+		if err != nil {
+			return none, nil
+		}
+		all, _ := copiesOf(ctx, between, true)
+		return all.Restrictions(), nil
 	}
 	all, _ := copiesOf(ctx, old, true)
 	ended = map[string]bool{}
@@ -64,6 +76,18 @@ func Inherited(ctx context.Context, dir string, backup *store.Contents) (none st
 		}
 	}
 	return all.Restrictions(), ended
+}
+
+// Tightened returns the change by which a restore takes, of the limits that came after its backup, only what restricts.
+// An intruder may have made those, and every copy has them: the folders', the user's, and the old disks'.
+func Tightened(ctx context.Context, dir string, backup *store.Contents, later store.Tokens) store.Tokens {
+	all := store.Tokens{}
+	all.Merge(later)
+	if l, err := deploy.Load(dir); err == nil {
+		onDisks, _ := copiesOf(ctx, l, false)
+		all.Merge(*onDisks)
+	}
+	return grant.Tighten(&backup.Tokens, all)
 }
 
 // remnants are stores that can tell of the tokens with no quorum.

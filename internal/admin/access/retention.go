@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/retention"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 )
 
@@ -18,14 +21,8 @@ func AdoptRetention(ctx context.Context, dir, added string) (changed []string, _
 	ctx, cancel := context.WithTimeout(ctx, briefPatience)
 	defer cancel()
 	err := deploy.Edit(dir, func(l *deploy.Layout) error {
-		var others cluster.Roster
-		for _, n := range l.Nodes {
-			if n.Name != added {
-				others.Members = append(others.Members, cluster.Member{Name: n.Name})
-			}
-		}
 		return withStores(ctx, dir, func(ctx context.Context, stores *vault.Vault) error {
-			settings, err := retention.ReadSettings(ctx, stores, &others)
+			settings, err := retention.ReadSettings(ctx, stores, rosterOf(l, added))
 			if err == nil {
 				changed, err = writeRetentions(l, settings, added)
 			}
@@ -33,6 +30,58 @@ func AdoptRetention(ctx context.Context, dir, added string) (changed []string, _
 		})
 	})
 	return changed, err
+}
+
+// RecallRetention returns the longest retention that a cluster's nodes have declared, or else its folder's.
+// The folder may be out of date, and a retention that is too short would delete outcomes for good.
+func RecallRetention(ctx context.Context, l *deploy.Layout, inFolder time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, briefPatience)
+	defer cancel()
+	if own, err := deploy.LoadAdmin(l.Dir); err != nil || admin.StoresAreOff(ctx, own) {
+		return inFolder
+	}
+	longest := inFolder
+	withStores(ctx, l.Dir, func(ctx context.Context, stores *vault.Vault) error { // or else the restore asks the backup
+		settings, err := retention.ReadSettings(ctx, stores, rosterOf(l, ""))
+		if err == nil {
+			longest = settings.Longest(inFolder)
+		}
+		return err
+	})
+	return longest
+}
+
+// KeepRetention is for a new cluster that takes another's backup. It lengthens a retention that init took from the old folder,
+// if the backup's is longer. It returns the new cluster's retention, and the backup's if that is known.
+func KeepRetention(dir string, backup *store.Contents) (own, old time.Duration, _ error) {
+	settings := retention.BackedUp(backup)
+	err := deploy.Edit(dir, func(l *deploy.Layout) error {
+		own = l.Settings().Retention
+		if old = settings.Longest(own); !l.RetentionIsInherited {
+			return nil
+		}
+		longest := retention.Settings{}
+		for _, n := range l.Nodes {
+			if n.Role == cluster.Gateway || n.Role == cluster.Scheduler {
+				longest[n.Name] = old
+			}
+		}
+		_, err := writeRetentions(l, longest, "")
+		own = l.Settings().Retention
+		return err
+	})
+	return own, old, err
+}
+
+// rosterOf leaves one node out.
+func rosterOf(l *deploy.Layout, except string) *cluster.Roster {
+	var roster cluster.Roster
+	for _, n := range l.Nodes {
+		if n.Name != except {
+			roster.Members = append(roster.Members, cluster.Member{Name: n.Name})
+		}
+	}
+	return &roster
 }
 
 func writeRetentions(l *deploy.Layout, settings retention.Settings, added string) (changed []string, _ error) {

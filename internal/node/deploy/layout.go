@@ -64,6 +64,8 @@ type Plan struct {
 	// tokens, and its log goes on under a new key. The new stores serve nobody until they have been restored.
 	From        *Layout
 	FromTenants []string
+	// RetentionIsInherited says that the operator has not chosen the Retention, which is From's.
+	RetentionIsInherited bool
 	// FromErasures are the entries of From.Revoked that outlast its tokens and keys.
 	FromErasures map[string]bool
 }
@@ -108,10 +110,39 @@ type Layout struct {
 
 	// From is the folder of Plan.From, if there was one.
 	From string `json:"from,omitempty"`
+	// Forebears are that cluster and its own Forebears, oldest first.
+	Forebears []Forebear `json:"forebears,omitempty"`
+	// RetentionIsInherited is as in Plan. A restore then lengthens the retention to that of its backup.
+	RetentionIsInherited bool `json:"retention_is_inherited,omitempty"`
 
 	// Dir is the folder into which the paths lead. CopyOf lists those that it was moved or copied from, until Adopt.
 	Dir    string   `json:"dir"`
 	CopyOf []string `json:"copy_of,omitempty"`
+}
+
+// A Forebear is an earlier cluster, with its revocations. A restore of a backup that is older than those must not keep their tokens.
+type Forebear struct {
+	Cluster string          `json:"cluster"`
+	Revoked map[string]bool `json:"revoked,omitempty"`
+}
+
+// Settings returns a plan with the settings that a cluster's nodes have in its folder, and no nodes.
+// If those differ in their retention, it has the longest.
+func (l *Layout) Settings() Plan {
+	p := Plan{Deadline: l.Deadline.Duration}
+	var retentions []time.Duration
+	for _, n := range l.Nodes {
+		var c cluster.Config
+		if n.Role != cluster.Gateway && n.Role != cluster.Scheduler || cluster.ReadJSON(n.Config, &c) != nil { // it may have been moved to its host
+			continue
+		}
+		p.TargetLatency, p.MaxReplicas, p.MaxProverCores = c.TargetLatency.Duration, c.MaxReplicas, max(p.MaxProverCores, c.MaxProverCores)
+		retentions = append(retentions, c.Retention.Duration)
+	}
+	if len(retentions) > 0 && !slices.Contains(retentions, 0) {
+		p.Retention = slices.Max(retentions)
+	}
+	return p
 }
 
 // AdminLog is the file in a cluster's folder that has a line of JSON for the start and the end of each command.
@@ -246,6 +277,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if p.From != nil {
 		marker, l.RetiredMasterKeys, l.Revoked = cluster.AwaitingMarker, p.From.RetiredMasterKeys, p.FromErasures
 		l.From, l.Erased, l.Limits, l.RetiredLogKeys = p.From.Dir, p.From.Erased, p.From.Limits, strings.Split(p.From.LogKeys(), ",")
+		l.Forebears, l.RetentionIsInherited = p.From.Forebears, p.RetentionIsInherited
 	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l, p.MasterKeys)
 	if err != nil {

@@ -81,3 +81,27 @@ func Loosens(known *store.Tokens, change store.Tokens) bool {
 	}
 	return false
 }
+
+// Tighten returns the change that takes the place of each later limit that Loosens the known ones. It allows only what both allow.
+// Its serial numbers pass the later ones, so no copy of those can come back.
+func Tighten(known *store.Tokens, later store.Tokens) store.Tokens {
+	lower := func(now, next int) int { return cmp.Or(min(now, next), now, next) }
+	common := func(now, next []string) []string { // No list can allow nobody, since an empty one allows all.
+		if len(now) == 0 {
+			return next
+		} else if both := slices.DeleteFunc(slices.Clone(now), func(name string) bool { return !slices.Contains(next, name) }); len(both) > 0 {
+			return both
+		}
+		return now
+	}
+	tighter := map[string]store.Limits{}
+	for key, next := range later.Beyond(*known).Limits {
+		if now := known.Limits[key]; Loosens(known, store.Tokens{Limits: map[string]store.Limits{key: next}}) {
+			tighter[key] = store.Limits{
+				Serial: next.Serial + 1, Rate: lower(now.Rate, next.Rate), LiveRate: lower(now.LiveRate, next.LiveRate),
+				Models: common(now.Models, next.Models), Tenants: common(now.Tenants, next.Tenants),
+			}
+		}
+	}
+	return store.Tokens{Limits: tighter}
+}

@@ -22,10 +22,32 @@ func OfTenant(name string) Subject { return Subject{"tenant", name} }
 // OfToken is the tokens with a name.
 func OfToken(name string) Subject { return Subject{"token", name} }
 
-// Covers reports whether a token is among the subject's.
-func (s Subject) Covers(g Grant) bool {
-	return s == OfToken(g.Name) || g.Tenant != "" && s == OfTenant(g.Tenant)
+// keptSuffix ends the name of a tenant's first token in a cluster that has kept it from another.
+const keptSuffix = ".kept"
+
+// AsKept gives a tenant's first token a second name, so that it can be revoked without the first token of a new cluster.
+func AsKept(t api.Token) api.Token {
+	kept := t
+	if kept.Name += keptSuffix; t.Name != t.Tenant || Check(kept) != nil {
+		return t
+	}
+	return kept
 }
+
+// subjects returns all that cover a token. One that is AsKept still answers to the name under which the tenant got it.
+func (g Grant) subjects() []Subject {
+	subjects := []Subject{OfToken(g.Name)}
+	if g.Tenant != "" {
+		subjects = append(subjects, OfTenant(g.Tenant))
+		if g.Name == g.Tenant+keptSuffix {
+			subjects = append(subjects, OfToken(g.Tenant))
+		}
+	}
+	return subjects
+}
+
+// Covers reports whether a token is among the subject's.
+func (s Subject) Covers(g Grant) bool { return slices.Contains(g.subjects(), s) }
 
 const notePrefix = "revoked "
 
@@ -57,7 +79,9 @@ func Missed(lost []Grant, later map[string]bool) map[string]bool {
 	for entry := range later {
 		subjects[subjectOf(entry)] = true
 	}
-	return Hashes(lost, func(g Grant) bool { return subjects[OfToken(g.Name)] || subjects[OfTenant(g.Tenant)] })
+	return Hashes(lost, func(g Grant) bool {
+		return slices.ContainsFunc(g.subjects(), func(s Subject) bool { return subjects[s] })
+	})
 }
 
 // Readmits reports whether a new token has the name and role of one that was revoked, or a tenant that has been.

@@ -91,6 +91,17 @@ func ReadSettings(ctx context.Context, s store.Store, roster *cluster.Roster) (S
 	return settings, err
 }
 
+// BackedUp returns those that had been declared in a backup's incarnation.
+func BackedUp(backup *store.Contents) Settings {
+	settings := Settings{}
+	for key, data := range backup.Cached {
+		if d := (declaration{}); key.Model == declarations && codec.Unmarshal(data, &d) == nil && d.Incarnation.Counter == backup.Incarnation.Counter {
+			settings[key.Name] = d.Retention
+		}
+	}
+	return settings
+}
+
 // Agreed returns the cluster's retention, or zero if it deletes nothing. If that is for want of agreement, the error says who has what.
 func (s Settings) Agreed() (longest time.Duration, _ error) {
 	holders := map[time.Duration][]string{}
