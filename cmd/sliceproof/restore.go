@@ -1,24 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/sliceproof/sliceproof/internal/admin/access"
-	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
-	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
@@ -39,7 +30,7 @@ type restoreCmd struct {
 	Stores    []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 	Without   []string `placeholder:"NODE" help:"The other stores that the command asks you to name. Make sure that they are switched off."`
 	MasterKey string   `type:"path" placeholder:"FILE" help:"The master key that the backup was taken under, if the cluster now has another."`
-	ForHosts  bool     `help:"Restore nothing, but note in cluster.json what the stores' hosts need for another cluster's backup, or one from before the present master key."`
+	ForHosts  bool     `help:"Restore nothing, but make the checks and note in cluster.json the keys, tokens and revocations that the stores' hosts need."`
 	AsOf      moment   `placeholder:"TIME" help:"Pass over all that was written to the bucket after this time, as in RFC 3339. Name one from before any intruder."`
 	// KeepTokens spares each tenant a change of its token. It is off because a new cluster is often laid out after a theft.
 	// Turn it on if no token can have been stolen. See journal/locked-backup.md.
@@ -87,313 +78,117 @@ func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 			return usageError(errors.New("--as-of needs a bucket, since a folder has only its last backup"))
 		}
 	}
-	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
-	var stores []*cluster.Config
+	r := &restoration{restoreCmd: c, con: con}
 	var err error
-	if c.ForHosts {
-		return c.prepareHosts(ctx, con)
-	} else if operator == nil || operator.External == nil {
-		if stores, err = deploy.Stores(c.Dir, c.Stores); err != nil {
+	if r.operator, err = loadAdmin(c.Dir); err != nil && c.ForHosts { // a store's host need not have the operator's folder
+		return err
+	}
+	if !c.ForHosts && (r.operator == nil || r.operator.External == nil) {
+		if r.stores, err = deploy.Stores(c.Dir, c.Stores); err != nil {
 			return usageError(err)
 		}
 	}
-	m, err := c.open(ctx, con)
-	if err != nil {
+	if r.backup, err = c.open(ctx, con); err != nil {
 		return err
 	}
-	identity := append(stores, operator)[0].Cluster
-	isOwn := m.Incarnation.Cluster == identity
-	checkLast := func() error {
-		if isOwn || c.AcceptLoss {
-			return nil
-		}
-		if err := c.checkNothingIsLeftOut(ctx, m); err != nil {
-			return fmt.Errorf("%w, and run this again; or to leave out whatever came after the backup, add --accept-loss", err)
-		}
-		return nil
-	}
-	if err := checkLast(); err != nil {
-		return err
-	}
-	held, err := m.Contents(false)
-	if err != nil {
+	if r.held, err = r.backup.Contents(false); err != nil {
 		return fmt.Errorf("the backup is damaged: %w", err)
 	}
-	revoked, err := access.Remembered(c.Dir, held)
-	if err != nil && !c.AcceptLoss {
-		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
-	}
-	erasures := access.ListedErasures(c.Dir, held)
-	together := operator != nil && len(stores) == len(operator.Stores)
-	if err := c.fitKeys(ctx, con, m, held, operator, together); err != nil {
+	if err := r.settleTerms(ctx); err != nil {
 		return err
 	}
-	inherited, ended := access.Inherited(ctx, c.Dir, held)
-	if revoked.Merge(inherited); !c.AsOf.end.IsZero() {
-		revoked.Merge(access.Tightened(ctx, c.Dir, held, revoked))
-		warnOfLaterLimits(con, held, revoked)
+	result := describeBackup(r.backup)
+	if c.ForHosts {
+		con.result(result, "Nothing has been restored yet. Copy cluster.json to each store's host, and restore there.")
+		return nil
 	}
-	if m.EndedInNew = ended; !isOwn {
-		if together { // or else --for-hosts does
-			if err := c.keepSettings(con, held); err != nil {
-				return err
-			}
-		}
-		if m.IssuedInNew, err = c.carryTokens(held, revoked, together); err != nil {
-			return err
-		}
-	}
-	result, next := describeBackup(m), "Start every node."
-	var tokens *store.Tokens
-	if stores == nil {
-		err = withExternal(operator, func(s *external.Store) error {
-			bar := con.bar("loaded")
-			defer bar.Close()
-			held, err := deploy.MasterKeys(operator)
-			if err != nil {
-				return err
-			}
-			// Other storage may have been loaded from this backup too, and must be seen to be behind.
-			loader := external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set, Presumed: erasures.Presumed}
-			loader.Unite = func(a, b store.Keyring) store.Keyring { return keyring.Unite(a, b, vault.Given(held...)()...) }
-			if err := m.Restore(ctx, identity, loader, c.AcceptLoss, revoked); err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(ctx, operatorPatience)
-			defer cancel()
-			tokens, _ = s.Tokens(ctx, store.Tokens{}) // only to list them
-			return nil
-		})
+	r.backup.IssuedInNew, r.backup.EndedInNew, r.head = r.Issued, r.Ended, r.backup.Inventory.Head.Number
+	if r.stores == nil {
+		err = withExternal(r.operator, func(s *external.Store) error { return r.toExternal(ctx, s) })
 	} else {
-		next = "Restore the stores on any other hosts, and then start every node."
-		tokens, err = c.toStores(ctx, con, m, operator, stores, revoked, result)
+		err = r.toStores(ctx, result)
 	}
 	if err != nil {
 		return err
 	}
-	if err := checkLast(); err != nil { // since the copying may take hours
+	if err := r.checkLast(ctx); err != nil { // since the copying may take hours
 		return fmt.Errorf("do not start the new cluster yet: %w", err)
 	}
-	if when := m.Time.Format(time.RFC3339); isOwn {
-		con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free. "+
-			"Revocations, erasures and limits stay, if you made them on this machine, or if this folder, the old data or a gateway's disk has them.", when)
-		if tokens != nil {
-			working := access.Working(c.Dir, tokens)
-			result["tokens"] = working
-			con.note("These tokens work again, so revoke any that should not: %s.", cmp.Or(strings.Join(working, ", "), "none"))
-		}
-	} else if c.KeepTokens {
-		con.note("The cluster goes on from another's backup of %s, and takes its tenants' tokens, but no other token or certificate. Switch that one off for good. "+
-			"Revoke again any token that was revoked since. `token revoke TENANT.kept` ends only a tenant's old first token. The tenants need the log's key and ca.pem from the new cluster's folder.", when)
-	} else {
-		con.note("The cluster goes on from another's backup of %s, and takes none of its tokens or certificates. Switch that one off for good. "+
-			"The tenants need their tokens, the log's key and ca.pem from the new cluster's folder.", when)
-	}
-	if result["lost_from"] = m.Time; m.Locked != nil {
-		con.note("Whatever was accepted from %s on is lost, which is the last %v. Ask the tenants to send it again: its IDs are free.",
-			m.Time.Format(time.RFC3339), time.Since(m.Time).Round(time.Second))
-	}
-	if m.Locked != nil && stores != nil {
-		con.note("The stores serve old results from the backup's bucket while they copy them, so give them its keys. Keep the backup until `status` no longer asks for that.")
-	}
-	warnOfUndoneDeletions(con)
-	if revoked.Merge(*cmp.Or(tokens, new(store.Tokens))); m.Locked != nil {
-		warnOfLaterErasures(con, held, revoked)
-	}
-	for _, tenant := range erasures.Doubtful {
-		con.note("warning: release 0.2.0 erased %s, and may have added it again before this backup. If it did not, run `tenant erase` again.", tenant)
-	}
-	if last := m.Beyond(); last > 0 {
-		con.note("warning: the backup's folder also has segments up to %d, from an update that was interrupted. They were not restored, "+
-			"and may be the last copies of their results: keep the folder, and write later backups to a new one.", last)
-	}
-	if result["needs_migration"] = held.Format < store.CurrentFormat; held.Format < store.CurrentFormat {
-		next = "The backup is of an earlier release. Once all the storage is restored, run `sliceproof store migrate`, and then start the nodes."
-	}
-	con.result(result, "Restored %d segments. %s", m.Inventory.Head.Number, next)
+	r.report(result)
 	return nil
 }
 
-// warnOfLaterErasures is the operator's chance to refuse an intruder's erasures, which the old nodes' disks may have passed on.
-func warnOfLaterErasures(con *console, backup *store.Contents, known store.Tokens) {
-	later := slices.DeleteFunc(known.Erased(), func(tenant string) bool { return backup.Tokens.Revoked[store.ErasedEntry(tenant)] })
-	if slices.Sort(later); len(later) > 0 {
-		con.note("warning: these tenants were erased after the backup, and will be again once the nodes start: %s. If an intruder may have done that, "+
-			"start nothing. Restore on a clean machine, into a cluster that is laid out without --from.", strings.Join(later, ", "))
-	}
+// A restoration is one run of the command.
+type restoration struct {
+	*restoreCmd
+	con *console
+	// operator is nil on a store's host that lacks the operator's folder.
+	operator *cluster.Config
+	// stores are those to restore. There are none on PostgreSQL, or with --for-hosts.
+	stores []*cluster.Config
+	backup *history.Manifest
+	held   *store.Contents
+
+	terms
+	erasures access.Erasures
+	// unkept has the hashes of the tokens of another cluster's backup that this cluster does not take.
+	unkept []string
+
+	// These are the storage's last segment and its tokens, after the restore. The tokens are nil if they could not be read.
+	head   uint64
+	tokens *store.Tokens
 }
 
-func warnOfLaterLimits(con *console, backup *store.Contents, known store.Tokens) {
-	if later := slices.Sorted(maps.Keys(known.Beyond(backup.Tokens).Limits)); len(later) > 0 {
-		con.note("warning: the limits of these tenants and models changed after the backup, and only what restricts is kept of that: %s.", strings.Join(later, ", "))
-	}
+// identity is the cluster that takes the backup.
+func (r *restoration) identity() string { return append(r.stores, r.operator)[0].Cluster }
+
+func (r *restoration) isOwn() bool { return r.backup.Incarnation.Cluster == r.identity() }
+
+// together reports whether this run restores all of the storage, from the operator's folder.
+func (r *restoration) together() bool {
+	return !r.ForHosts && r.operator != nil && len(r.stores) == len(r.operator.Stores)
 }
 
-// keepSettings says what a new cluster will not get of a backup's cluster. It starts no deletion that nobody has asked for,
-// since the retention may have been lengthened after the backup.
-func (c *restoreCmd) keepSettings(con *console, backup *store.Contents) error {
-	own, old, err := access.KeepRetention(c.Dir, backup)
+func (r *restoration) toExternal(ctx context.Context, s *external.Store) error {
+	bar := r.con.bar("loaded")
+	defer bar.Close()
+	masters, err := deploy.MasterKeys(r.operator)
 	if err != nil {
 		return err
 	}
-	describe := func(retention time.Duration) string {
-		if retention == 0 {
-			return "none"
-		}
-		return cluster.Duration{Duration: retention}.String()
-	}
-	if own != old {
-		con.note("warning: the backup's cluster had the retention %s, and this one has %s. To change that, set `retention` in the node.json "+
-			"of each gateway and scheduler before you start them.", describe(old), describe(own))
-	}
-	if access.LacksFirstTokens(c.Dir, backup) {
-		con.note("warning: a backup from before 0.3.0 lacks the tenants that its cluster was laid out with, so those keep no token, and may get no new one. " +
-			"Lay this cluster out with --from, or give each a token with `tenant add`.")
-	}
-	return nil
-}
-
-// warnOfUndoneDeletions ends a command that may have taken the cluster back to before an erasure or an expiry.
-func warnOfUndoneDeletions(con *console) {
-	con.note("The cluster erases again each tenant whose erasure is still recorded anywhere. If every such record was lost, run `tenant erase` again.")
-	con.note("Any outcomes that had expired may be back too. They are deleted again only if this cluster has a retention.")
-}
-
-// fitKeys makes sure that the cluster will be able to read the backup, and gives no node the backup's master key. Stores that
-// are not restored together must all get one keyring, so cluster.json carries that to their hosts.
-func (c *restoreCmd) fitKeys(ctx context.Context, con *console, m *history.Manifest, held *store.Contents, operator *cluster.Config, together bool) error {
-	record := m.Inventory.Keyring
-	given, err := readMasterKey(c.MasterKey)
-	if err != nil {
+	// Other storage may have been loaded from this backup too, and must be seen to be behind.
+	loader := external.Loader{Store: s, Above: admin.CounterByClock(), Progress: bar.Set, Presumed: r.erasures.Presumed, AsOf: !r.AsOf.end.IsZero(), Unkept: r.unkept}
+	loader.Unite = func(a, b store.Keyring) store.Keyring { return keyring.Unite(a, b, vault.Given(masters...)()...) }
+	if err := r.backup.Restore(ctx, r.identity(), loader, r.AcceptLoss, r.Since); err != nil {
 		return err
 	}
-	layout, _ := deploy.Load(c.Dir) // a store's host need not have it
-	layout, name := cmp.Or(layout, new(deploy.Layout)), fmt.Sprintf("%x", sha256.Sum256(record.Wrapped))
-	switch {
-	case layout.Keyrings[name] != nil:
-		if err := codec.Unmarshal(layout.Keyrings[name], &m.Inventory.Keyring); err != nil || operator == nil {
-			return err
-		}
-		record = m.Inventory.Keyring
-	case operator == nil && record.Serial > 0 && (given != nil || m.Time.Before(layout.MasterKeySince)):
-		return errors.New("the backup is from before the present master key, which this host lacks. In the operator's folder, first run `restore --for-hosts`, " +
-			"with --master-key if the backup had one. Then copy its cluster.json here, and run this again without --master-key")
-	case operator == nil:
-		return nil
-	}
-	m.Inventory.Keyring, err = fitKeyring(record, operator, given, access.RetiredMasterKeys(ctx, layout, held))
-	if err != nil || record.Serial == 0 || !c.ForHosts && (together || m.Inventory.Keyring.Serial == record.Serial) {
-		return err
-	}
-	con.note("Copy cluster.json to each store's host before you restore there, since it now has the backup's keyring.")
-	return deploy.Edit(c.Dir, func(l *deploy.Layout) error {
-		l.Keyrings = map[string][]byte{name: codec.Marshal(m.Inventory.Keyring)}
-		return nil
-	})
-}
-
-// carryTokens returns the tokens that a new cluster gets with another's backup. Stores that are not restored together must all
-// get the same, so cluster.json carries them to their hosts. A host refuses if those are of another backup, or another choice of tokens.
-func (c *restoreCmd) carryTokens(held *store.Contents, revoked store.Tokens, together bool) (map[string]string, error) {
-	name := fmt.Sprint(held.Cluster, " ", held.Taken.UnixNano(), " keep-tokens=", c.KeepTokens)
-	if !together && !c.ForHosts {
-		layout, _ := deploy.Load(c.Dir) // a store's host need not have it
-		carried := cmp.Or(layout, new(deploy.Layout)).Carried
-		if carried[name] == nil && (c.KeepTokens || len(carried) > 0) {
-			return nil, usageError(errors.New("in the operator's folder, first run `restore --for-hosts` with the same backup, --as-of and --keep-tokens " +
-				"as here, and copy its cluster.json here"))
-		}
-		return carried[name], nil
-	}
-	issued, err := access.Carry(c.Dir, held, revoked, c.KeepTokens)
-	if err != nil || together {
-		return issued, err
-	}
-	return issued, deploy.Edit(c.Dir, func(l *deploy.Layout) error {
-		l.Carried = map[string]map[string]string{name: issued}
-		return nil
-	})
-}
-
-func (c *restoreCmd) prepareHosts(ctx context.Context, con *console) error {
-	operator, err := loadAdmin(c.Dir)
-	if err != nil {
-		return err
-	}
-	m, err := c.open(ctx, con)
-	if err != nil {
-		return err
-	}
-	held, err := m.Contents(false)
-	if err == nil {
-		err = c.fitKeys(ctx, con, m, held, operator, false)
-	}
-	if err == nil && held.Cluster != operator.Cluster {
-		revoked, _ := access.Remembered(c.Dir, held) // whose failure stops each host's restore
-		inherited, _ := access.Inherited(ctx, c.Dir, held)
-		revoked.Merge(inherited)
-		if _, err = c.carryTokens(held, revoked, false); err == nil {
-			err = c.keepSettings(con, held)
-		}
-	}
-	if err == nil {
-		con.result(describeBackup(m), "Nothing has been restored yet.")
-	}
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	r.tokens, _ = s.Tokens(ctx, store.Tokens{}) // only to list them
+	r.head, err = s.Head(ctx)
 	return err
 }
 
-// checkNothingIsLeftOut asks the cluster that was named to `init --from`, if there is one.
-func (c *restoreCmd) checkNothingIsLeftOut(ctx context.Context, m *history.Manifest) error {
-	layout, err := deploy.Load(c.Dir)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && layout.From == "" {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%w: put it back", err)
-	}
-	old, err := deploy.LoadAdmin(layout.From)
-	switch {
-	case err != nil:
-		err = fmt.Errorf("%w: put it back", err)
-	case old.Cluster != m.Incarnation.Cluster:
-		err = fmt.Errorf("%s is not its backup: name one that is", c.Backup)
-	default:
-		err = withStorage(old, func(storage history.Storage, credentials *rpc.Credentials) error {
-			if err := admin.CheckGatewaysOff(ctx, old, credentials); err != nil {
-				return err
-			} else if admin.StoresAreOff(ctx, old) {
-				return errors.New("its storage can't show that the backup lacks nothing, since no store is running: start it")
-			}
-			return m.CheckLast(ctx, storage)
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("the old cluster, in %s: %w", layout.From, err)
-	}
-	return nil
-}
-
-func (c *restoreCmd) toStores(
-	ctx context.Context, con *console, m *history.Manifest, operator *cluster.Config, stores []*cluster.Config, revoked store.Tokens, result map[string]any,
-) (*store.Tokens, error) {
-	done, err := admin.NewStopped(operator, stores, c.Without...)
+func (r *restoration) toStores(ctx context.Context, result map[string]any) error {
+	done, err := admin.NewStopped(r.operator, r.stores, r.Without...)
 	if err == nil {
-		err = m.Restore(ctx, stores[0].Cluster, done, c.AcceptLoss, revoked)
+		err = r.backup.Restore(ctx, r.identity(), done, r.AcceptLoss, r.Since)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var names []string
-	for _, s := range stores {
+	for _, s := range r.stores {
 		names = append(names, s.Name)
 		if aside := done.Aside[s.Name]; aside != "" {
-			con.note("Restored %s. Its old data is in %s.", s.Name, aside)
+			r.con.note("Restored %s. Its old data is in %s.", s.Name, aside)
 		} else {
-			con.note("Restored %s.", s.Name)
+			r.con.note("Restored %s.", s.Name)
 		}
 	}
-	if err := deploy.CountRestore(c.Dir, names, done.Aside); err != nil {
-		con.note("warning: `up` may refuse this folder as an old copy: %v", err)
+	if err := deploy.CountRestore(r.Dir, names, done.Aside); err != nil {
+		r.con.note("warning: `up` may refuse this folder as an old copy: %v", err)
 	}
-	result["stores"], result["old_data"] = names, done.Aside
-	return &done.Tokens, nil
+	result["stores"], result["old_data"], r.tokens = names, done.Aside, &done.Tokens
+	return nil
 }

@@ -159,3 +159,77 @@ func TestANewClusterKeepsTheSettings(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreThatKeepsNoTokensEndsThoseThatAnEarlierOneKept(t *testing.T) {
+	onBothKinds(t, func(t *testing.T, storage func(string) string) {
+		old := e2e.StartNetworkOn(t, storage("old"))
+		old.Run(t, 0, nil, "backup --dir cluster --out backup")
+		e2e.Check(t, old.Close())
+		n := heir(t, old, "new", storage("new"))
+		n.Run(t, 0, nil, "restore backup --dir new --keep-tokens")
+		n.Run(t, 0, nil, "restore backup --dir new")
+		startHeir(t, n)
+		for token, want := range map[string]int{old.Layout.Tenants["insurer-01"]: 401, n.Layout.Tenants["insurer-01"]: 200} {
+			if code, _ := models(t, n, token); code != want {
+				t.Errorf("a token gets %d, and not %d", code, want)
+			}
+		}
+	})
+}
+
+// The hosts have neither the old cluster's folder, nor the user's copy of the restrictions.
+func TestTheStoresHostsGetWhatTheOperatorsMachineKnows(t *testing.T) {
+	t.Parallel()
+	old := e2e.StartNetwork(t)
+	old.Run(t, 0, nil, "model generate m.onnx --layers 2 --width 4")
+	old.Run(t, 0, nil, "backup --dir cluster --out stale")
+	old.Run(t, 0, nil, "model publish m.onnx --name secret --activate --dir cluster")
+	old.Run(t, 0, nil, "backup --dir cluster --out early")
+	late, whole := heir(t, old, "late", "--from cluster"), heir(t, old, "whole", "--from cluster")
+	old.Run(t, 0, nil, "model publish m.onnx --name secret --tenants insurer-01 --dir cluster")
+	old.Run(t, 0, nil, "tenant revoke insurer-03 --dir cluster")
+	kill(t, old, cluster.Gateway)
+	kill(t, old, cluster.Scheduler)
+	old.Run(t, 0, nil, "backup --dir cluster --out last")
+
+	whole.Refused(t, "has changed since the backup", "restore stale --dir whole --for-hosts")
+	whole.Run(t, 0, nil, "restore last --dir whole --for-hosts")
+	late.Run(t, 0, nil, "restore early --dir late --for-hosts --accept-loss")
+	e2e.Check(t, old.Close())
+	e2e.Check(t, os.RemoveAll(old.Layout.Dir))
+	onHosts := func(restore string) {
+		for _, stores := range []string{"store-1", "store-2,store-3"} {
+			cmd := old.Command(t.Context(), restore, "--stores", stores)
+			cmd.Env = append(cmd.Env, "XDG_CONFIG_HOME="+t.TempDir())
+			if out, err := cmd.CombinedOutput(); err != nil {
+				t.Fatalf("%s: %s", restore, out)
+			}
+		}
+	}
+	onHosts("restore last --dir whole")
+	onHosts("restore early --dir late --accept-loss")
+	revoked := late.Layout.Tenants["insurer-03"]
+	startHeir(t, late)
+	if code, list := models(t, late, late.Layout.Tenants["insurer-02"]); code != 200 || bytes.Contains(list, []byte("secret")) {
+		t.Errorf("a tenant that the model was closed to gets %d %s", code, list)
+	}
+	if code, _ := models(t, late, revoked); code != 401 {
+		t.Errorf("the new token of a tenant that was revoked during the move gets %d", code)
+	}
+}
+
+func TestARestoreSaysWhatTheBucketHasKept(t *testing.T) {
+	t.Parallel()
+	servers := e2e.StartStorage(t)
+	e := encrypted{history: history{Network: e2e.StartNetworkOn(t, servers.Flags(t, "kept"))}}
+	e.publish(t)
+	e.Run(t, 0, nil, "backup --dir cluster --out backup")
+	e.answer(t, "insurer-01", 200, "PUT", "requests/claim-0?wait=60", e.body(0))
+	e2e.Check(t, e.Close())
+	e2e.Check(t, servers.Primary.Query(t.Context(), "DROP DATABASE kept WITH (FORCE)"))
+	servers.Flags(t, "kept")
+	said, err := e.Command(t.Context(), "restore backup --dir cluster --accept-loss").CombinedOutput()
+	if err != nil || !bytes.Contains(said, []byte("their IDs stay spent")) || bytes.Contains(said, []byte("IDs used since then are free")) {
+		t.Errorf("%v: %s", err, said)
+	}
+}

@@ -29,17 +29,18 @@ func FirstTokens(dir string) (map[string]string, error) {
 
 // Carry returns the entries of store.Tokens.Issued with which the new cluster in dir takes a backup. Each tenant that had a working token
 // there gets a new one in cluster.json, unless it has one. With keep, its old tokens work too. No other role's token is ever kept.
+// unkept has the hashes of the backup's other tokens.
 // since has the revocations that came after the backup. Carry may be repeated, and then draws no other tokens.
-func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (issued map[string]string, _ error) {
+func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (issued map[string]string, unkept []string, _ error) {
 	first, err := FirstTokens(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	old := store.Tokens{Issued: maps.Clone(backup.FirstTokens)}
 	old.Merge(backup.Tokens)
 	old.Merge(since)
 	issued = map[string]string{}
-	return issued, deploy.Edit(dir, func(l *deploy.Layout) error {
+	err = deploy.Edit(dir, func(l *deploy.Layout) error {
 		if from := folderOf(backup.Cluster, l); from != nil && from != l {
 			laidOut, _ := FirstTokens(from.Dir) // which a backup of an earlier release lacks
 			old.Merge(store.Tokens{Issued: laidOut})
@@ -60,8 +61,14 @@ func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (i
 				maps.Copy(issued, grant.Issue(grant.AsKept(g.Token), g.Hash, "").Issued)
 			}
 		}
+		for _, g := range grants {
+			if issued[g.Hash] == "" {
+				unkept = append(unkept, g.Hash)
+			}
+		}
 		return nil
 	})
+	return issued, unkept, err
 }
 
 // revokedSince returns the hashes of those of a backup's tokens that have been revoked in its own cluster, or in one that came after that.

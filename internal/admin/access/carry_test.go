@@ -29,14 +29,18 @@ func TestANewClusterTakesOnlyTenantsTokensThatWorkAndOnlyIfAsked(t *testing.T) {
 	backup.Tokens.Merge(store.Tokens{Revoked: map[string]bool{"revoked": true, store.ErasedEntry("rival"): true}})
 	since := store.Tokens{Revoked: map[string]bool{"later revoked": true}}
 
-	issued := must(Carry(dir, backup, since, false))
+	carry := func(keep bool) map[string]string {
+		issued, _, err := Carry(dir, backup, since, keep)
+		return must(issued, err)
+	}
+	issued := carry(false)
 	tenants := must(deploy.Load(dir)).Tenants
 	acme := cluster.HashToken(tenants["acme"])
 	if len(tenants) != 2 || tenants["insurer-01"] != laidOut || !maps.Equal(issued, map[string]string{acme: "acme"}) {
 		t.Errorf("it has tokens for %v, and issues %v", slices.Collect(maps.Keys(tenants)), issued)
 	}
 	names := map[string]string{}
-	for _, g := range grant.All(nil, &store.Tokens{Issued: must(Carry(dir, backup, since, true))}) {
+	for _, g := range grant.All(nil, &store.Tokens{Issued: carry(true)}) {
 		names[g.Hash] = g.Name
 	}
 	if !maps.Equal(names, map[string]string{acme: "acme", "first": "insurer-01.kept", "named": "etl"}) {

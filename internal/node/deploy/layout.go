@@ -105,8 +105,8 @@ type Layout struct {
 	// Keyrings has some backups' keyrings under the present master key, for the stores' hosts, which have none.
 	Keyrings map[string][]byte `json:"keyrings,omitempty"`
 
-	// Carried has the tokens that a new cluster gets with a backup, for the stores' hosts. Its key names the backup.
-	Carried map[string]map[string]string `json:"carried_tokens,omitempty"`
+	// ForHosts has all else that the operator's machine has decided of a restore, for the stores' hosts.
+	ForHosts json.RawMessage `json:"restore_for_hosts,omitempty"`
 
 	// From is the folder of Plan.From, if there was one.
 	From string `json:"from,omitempty"`

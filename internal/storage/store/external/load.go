@@ -35,6 +35,10 @@ type Loader struct {
 	Unite func(base, other store.Keyring) store.Keyring
 	// Presumed are those of the backup's erased tenants that may have been added again since. If the bucket has later results, its own keyring decides.
 	Presumed []string
+	// AsOf says that the operator has chosen the backup in order to leave out whatever came after it.
+	AsOf bool
+	// Unkept has the hashes of another cluster's tokens that must not work here, though an earlier Load may have kept them.
+	Unkept []string
 }
 
 // Load lets the database serve nobody until it has begun a new incarnation. With acceptLoss it takes a bucket that has gone on
@@ -44,7 +48,15 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 		return err
 	}
 	r := l.Store.newRepair(loading)
+	if l.AsOf || c.Cluster != r.cluster {
+		if err := r.checkSource(ctx, c); err != nil {
+			return err
+		}
+	}
 	if err := r.beginLoad(ctx, c, from, acceptLoss, l.Presumed); err != nil {
+		return err
+	}
+	if err := r.noteSource(ctx, c); err != nil {
 		return err
 	}
 	if _, err := r.Migrate(ctx); err != nil { // further, if the database was an earlier release's
@@ -79,7 +91,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 			return err
 		}
 	}
-	if err := r.loadCatalog(ctx, c); err != nil {
+	if err := r.loadCatalog(ctx, c, l.Unkept); err != nil {
 		return err
 	}
 	if err := r.loadOpen(ctx, c); err != nil {
@@ -93,7 +105,10 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 			return err
 		}
 	}
-	return r.finish(ctx, max(l.Above, c.Incarnation.Counter))
+	if err := r.finish(ctx, max(l.Above, c.Incarnation.Counter)); err != nil {
+		return err
+	}
+	return r.forgetSource(ctx)
 }
 
 // beginLoad takes the repair's first step, unless the load would undo or hide something.
@@ -269,7 +284,7 @@ func (r *repair) loadFiles(ctx context.Context, c *store.Contents, from store.Bl
 }
 
 // loadCatalog takes a step for each publication, since their transactions' counters keep them in order.
-func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
+func (r *repair) loadCatalog(ctx context.Context, c *store.Contents, unkept []string) error {
 	for name, models := range c.Catalog.Published {
 		for _, model := range models {
 			if err := r.step(ctx, func(t *txn) error { t.publish(name, model); return nil }); err != nil {
@@ -297,7 +312,14 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 		for _, name := range c.Changes {
 			t.noteChange(name)
 		}
-		t.mergeTokens(saved, c.Tokens)
+		tokens := store.Tokens{}
+		tokens.Merge(c.Tokens)
+		for _, hash := range unkept {
+			if only(saved).Issued[hash] != "" {
+				tokens.Revoked[hash] = true
+			}
+		}
+		t.mergeTokens(saved, tokens)
 		return nil
 	}, readTokens(&saved), readActive(&before))
 }

@@ -290,3 +290,22 @@ func TestARestoredRequestDoesNotExpireByAnotherClustersServedTime(t *testing.T) 
 		t.Errorf("the request has already lost %v of its hour", served)
 	}
 }
+
+func TestAnInterruptedRestoreIsFollowedByNoEarlierBackup(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	backupAt := func(index uint64) *store.Contents {
+		return &store.Contents{Cluster: "old", Format: store.CurrentFormat, Index: index}
+	}
+	interrupted, interrupt := context.WithCancel(t.Context())
+	if load(interrupted, open(t, config), backupAt(2), func(int, int) { interrupt() }) == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	for _, before := range []string{`SELECT 1`, `DROP SCHEMA sliceproof CASCADE`} {
+		execute(t, config, before)
+		if err := load(t.Context(), open(t, config), backupAt(1), nil); err == nil || !strings.Contains(err.Error(), "an earlier restore has begun") {
+			t.Errorf("after %s, an earlier backup gets %v", before, err)
+		}
+	}
+	check(load(t.Context(), open(t, config), backupAt(3), nil))
+}
