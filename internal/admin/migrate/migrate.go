@@ -41,6 +41,7 @@ var steps = []step{
 	switchToSuccessors,
 	dropUnneededSuccessors,
 	addRoles,
+	drawBackupKey,
 	useThisProgram,
 	finish,
 }
@@ -150,6 +151,9 @@ func begin(ctx context.Context, m *migration) error {
 	}
 	return err
 }
+
+// drawBackupKey is for a folder of release 0.3.0 or earlier, which left that to each copy that a backup ran from.
+func drawBackupKey(_ context.Context, m *migration) error { return deploy.DrawBackupKey(m.dir) }
 
 // finish lets this release's nodes in. A version that has no successor does not hold it up, since only a running cluster can replace one.
 func finish(ctx context.Context, m *migration) error { return m.raiseFormat(ctx, store.CurrentFormat) }

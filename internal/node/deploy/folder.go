@@ -42,7 +42,7 @@ func begin(dir string) (u unfinished, _ error) {
 	if err != nil {
 		return u, err
 	}
-	archives, keys := []string{LayoutFile}, []string{"ca.key", "ca.pem", secretsFile}
+	archives, keys := []string{LayoutFile}, []string{"ca.key", "ca.pem", secretsFile, backupKeyPath("")}
 	for _, entry := range entries {
 		if name := entry.Name(); nodeFolder.MatchString(name) {
 			archives = append(archives, filepath.Join(name, "data", "archive"))

@@ -306,6 +306,9 @@ func Init(dir string, p Plan) (*Layout, error) {
 			l.Nodes = append(l.Nodes, nodeOf(c, folder, cmp.Or(p.Binary, self)))
 		}
 	}
+	if err := DrawBackupKey(dir); err != nil {
+		return nil, err
+	}
 	if p.PublicURL != "" {
 		l.Gateways = []string{strings.TrimSuffix(p.PublicURL, "/")}
 	}
