@@ -23,7 +23,7 @@ var (
 )
 
 // readCold does not wait for a bucket that is known to be silent, since a tenant's new results queue behind its old ones.
-// Probe finds out when it is back.
+// Probe, or cold.ProbeBackups, finds out when it is back.
 func (a *Archive) readCold(ctx context.Context, s *Stub) (data []byte, err error) {
 	tier, err := s.tier(a.tier)
 	if err == nil && tier.Silent() {

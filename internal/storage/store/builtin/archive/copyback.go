@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -106,6 +107,9 @@ func (a *Archive) copyHundredBack(ctx context.Context, number uint64, copies fun
 		}
 		segments, err := a.readWholePack(ctx, &stubs[0])
 		if err == nil {
+			err = a.checkNotThinner(stubs[:count], segments)
+		}
+		if err == nil {
 			err = a.takePack(ctx, stubs[:count], segments)
 		} else {
 			err = a.takeFromPeers(ctx, stubs[:count], err, copies)
@@ -117,6 +121,19 @@ func (a *Archive) copyHundredBack(ctx context.Context, number uint64, copies fun
 	}
 	defer a.beginFiling()()
 	return cmp.Or(a.dir.dropStubs(number, func(s Stub) bool { return s.Backup != nil && a.dir.hasFile(s.Number) }), failure)
+}
+
+// checkNotThinner refuses a later version of a pack that lacks rows which the restore brought back, as when the old cluster has gone on updating
+// its backup. That version still serves its other rows, and a peer may have them all.
+func (a *Archive) checkNotThinner(stubs []Stub, segments [][]byte) error {
+	d := a.Keyring().Disposal
+	for i, s := range stubs {
+		deleted := store.Deleted(segments[s.Number-s.Pack.First])
+		if !d.Covers(deleted) && !(kept{Heading: s.Heading, stub: &stubs[i]}).deleted().Covers(deleted) {
+			return fmt.Errorf("%w rows of %s, which an update of the backup has deleted", store.ErrColdLost, s.Pack)
+		}
+	}
+	return nil
 }
 
 // takePack takes some stubs of one pack, and all of that pack's segments. If those are due, they go straight to the cold bucket. Every
@@ -178,14 +195,13 @@ func (a *Archive) takeFromPeers(ctx context.Context, stubs []Stub, unread error,
 	return failure
 }
 
-// readWholePack first makes a small call if the backup has been silent, since only that shows the readers that it is back.
+// readWholePack does not wait for a backup that is silent.
 func (a *Archive) readWholePack(ctx context.Context, s *Stub) ([][]byte, error) {
 	tier, err := s.tier(nil)
-	if err == nil && tier.Silent() {
-		_, err = tier.Read(ctx, s.Pack, s.Head())
-	}
 	if err != nil {
 		return nil, err
+	} else if tier.Silent() {
+		return nil, errSilent
 	}
 	segments, err := tier.ReadPack(ctx, s.Pack)
 	if a.trouble.noteRead(ctx, s, err); err != nil {

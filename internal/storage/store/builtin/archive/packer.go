@@ -27,6 +27,8 @@ type Packer struct {
 	Keyring store.Keyring
 	// Disposal is what may be deleted from the packs. It may lag behind the Keyring's, since an index must first forget what expires.
 	Disposal store.Disposal
+	// SeekGivenUp asks for the segments that were given up too, since the cluster may have them again.
+	SeekGivenUp bool
 	// Write stores a pack's object.
 	Write func(_ context.Context, name string, object []byte) (*cold.BackupPack, error)
 }
@@ -41,7 +43,7 @@ func (p Packer) Update(ctx context.Context, old []Stub, first, last uint64, thin
 		if _, read := rewritten[s.Pack]; read || s.Lost || !(thin && p.mayBeTooFull(&s) || p.lacks(&s) != "") {
 			continue
 		}
-		segments, err := s.readPack(ctx)
+		segments, err := s.Backup.ReadExactly(ctx, s.Pack)
 		if err != nil && !errors.Is(err, store.ErrColdLost) { // whereas the segments of a lost pack are fetched again
 			return nil, store.Unavailable(err)
 		}
@@ -105,13 +107,17 @@ func (p Packer) segment(ctx context.Context, number uint64, had *Stub, rewritten
 		switch segments, isRewritten := rewritten[had.Pack]; {
 		case had.Lost && (kept{Heading: had.Heading, stub: had}).tooFull(p.Disposal):
 			r, err := kept{Heading: had.Heading, stub: had}.remains()
-			return Held{Stubs: []Stub{lostStub(had.Heading, entriesLeft(r, p.Disposal))}}, err
+			if err != nil {
+				return own, err
+			}
+			own.Stubs = []Stub{lostStub(had.Heading, entriesLeft(r, p.Disposal))}
 		case had.Lost || !isRewritten:
 			own.Stubs = []Stub{*had}
 		case segments != nil:
 			own.Data, _ = p.Disposal.Thin(segments[number-had.Pack.First])
 		}
-		if own.Size() > 0 && p.lacks(had) == "" {
+		mayBeBack := p.SeekGivenUp && had.Lost && !p.Keyring.Disposal.Expires(had.SegmentHeader)
+		if own.Size() > 0 && p.lacks(had) == "" && !mayBeBack {
 			return own, nil
 		}
 	}
@@ -235,7 +241,7 @@ func StubSource(stubsOf func(_ context.Context, number uint64) ([]Stub, error)) 
 			return nil, cmp.Or[error](err, remains.Lost(s.errLost()))
 		}
 		if s.Pack != pack {
-			read, err := s.readPack(ctx)
+			read, err := s.Backup.ReadExactly(ctx, s.Pack)
 			if err != nil {
 				return nil, noVerdict(err)
 			}
@@ -243,13 +249,4 @@ func StubSource(stubsOf func(_ context.Context, number uint64) ([]Stub, error)) 
 		}
 		return segments[s.Number-pack.First], nil
 	}
-}
-
-// readPack is for a stub that leads to a backup.
-func (s *Stub) readPack(ctx context.Context) ([][]byte, error) {
-	tier, err := s.tier(nil)
-	if err != nil {
-		return nil, err
-	}
-	return tier.ReadPack(ctx, s.Pack)
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type source struct {
 	// doubting lets one Read at a time hold a whole pack in memory.
 	doubting *semaphore.Weighted
 	silent   atomic.Bool
+	// successors has, for a backup's packVersion that is gone, the version that has its segments now.
+	successors sync.Map
 }
 
 func newSource(objects *bucket.Bucket) *source {
@@ -96,7 +99,21 @@ func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
 
 // ReadPack returns all of a pack's segments.
 func (t *Tier) ReadPack(ctx context.Context, p Pack) ([][]byte, error) {
-	object, err := t.get(ctx, p)
+	segments, err := t.readVersion(ctx, p, t.currentVersion(p))
+	if t.version != "" && errors.Is(err, store.ErrColdLost) {
+		return t.readSuccessors(ctx, p, err)
+	}
+	return segments, err
+}
+
+// readVersion takes "" for the latest.
+func (t *Tier) readVersion(ctx context.Context, p Pack, version string) (_ [][]byte, err error) {
+	var object []byte
+	if version == "" {
+		object, err = t.objects.Get(ctx, p.String())
+	} else {
+		object, _, err = t.objects.GetVersion(ctx, p.String(), version)
+	}
 	switch segments := p.decode(object); {
 	case errors.Is(err, bucket.ErrNoAnswer):
 		return nil, err
@@ -115,12 +132,13 @@ func Missing(p Pack) error { return fmt.Errorf("%w %s, which is missing", store.
 // Read returns one segment of a pack.
 func (t *Tier) Read(ctx context.Context, p Pack, segment store.Head) ([]byte, error) {
 	var data []byte
+	version := t.currentVersion(p)
 	err := t.watch(func() (err error) {
-		data, err = t.objects.GetRange(ctx, p.String(), t.version, p.slot(segment.Number), 2*offsetSize)
+		data, err = t.objects.GetRange(ctx, p.String(), version, p.slot(segment.Number), 2*offsetSize)
 		return err
 	})
 	if begin, end, ok := extent(data); ok {
-		data, err = t.objects.GetRange(ctx, p.String(), t.version, begin, end-begin)
+		data, err = t.objects.GetRange(ctx, p.String(), version, begin, end-begin)
 	}
 	if err == nil && store.SegmentHash(data) == segment.Hash || errors.Is(err, bucket.ErrNoAnswer) {
 		return data, err

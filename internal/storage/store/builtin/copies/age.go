@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
 )
 
 // coldPause is drawn anew each time, so that the stores seldom upload the same pack at once.
@@ -40,7 +41,8 @@ func (s *Syncer) age(ctx context.Context) {
 			}
 			if more, failure = thinned && err == nil, err; s.archive.Tier() != nil {
 				moved, err := s.archive.Move(ctx, time.Now()) // whose failure the archive reports
-				if more = more || moved && err == nil; moved {
+				if moved && err == nil {
+					more = true
 					continue // since the disk may have no room for more than it must keep
 				}
 			}
@@ -65,6 +67,13 @@ func (s *Syncer) replaceLost(ctx context.Context) {
 		if pause = often; s.Wanted().Revision > 0 && s.Diverged() == nil && s.archive.ReplaceLost(ctx, s.heardCopies) != nil {
 			pause = min(time.Second+10*time.Since(began), seldom)
 		}
+	}
+}
+
+// watchBackups lets the readers know when a backup that was silent answers again, until ctx ends.
+func watchBackups(ctx context.Context) {
+	for process.Sleep(ctx, 250*time.Millisecond) {
+		cold.ProbeBackups(ctx)
 	}
 }
 

@@ -28,6 +28,7 @@ func (s *Syncer) Run() {
 	background.Go(func() { s.scrub(ctx) })
 	background.Go(func() { s.age(ctx) })
 	background.Go(func() { s.replaceLost(ctx) })
+	background.Go(func() { watchBackups(ctx) })
 	if s.archive.Tier() != nil {
 		background.Go(func() { s.watchCold(ctx) })
 	}
