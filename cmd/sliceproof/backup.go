@@ -33,9 +33,9 @@ type backupCmd struct {
 	Every  *time.Duration `group:"A bucket" placeholder:"30s" help:"How often --follow updates the backup."`
 	Lock   *time.Duration `group:"A bucket" placeholder:"35d" help:"For how long nobody, you included, can delete what an update needs. An erasure takes up to 1.6 times as long to reach the bucket."`
 	Cache  string         `group:"A bucket" type:"path" placeholder:"DIR" help:"A folder for a copy of the backup's index, which is as large as a store's. Default: in the user's cache."`
-
-	// Reread is taken for the scripts that give it. Every update of a folder reads all of the backup.
-	Reread bool `hidden:""`
+	// Reread mends damage anywhere in a large backup. It is off because it downloads all of history. Turn it on once fsck has found such damage.
+	// Every update of a folder reads it all. See journal/a-backup-is-what-a-restore-reads.md.
+	Reread bool `group:"A bucket" help:"Read every object back, and mend any that is damaged. By default each is looked for, and a GiB is read."`
 }
 
 func (c *backupCmd) Run(ctx context.Context, con *console) error {

@@ -41,9 +41,16 @@ func (c *backupCmd) openWriter(ctx context.Context, con *console) (*locked.Write
 	if options.Key, err = deploy.BackupKey(c.Dir); err != nil {
 		return nil, err
 	}
+	if options.EarlierKeys, err = deploy.StandInKeys(c.Dir, filepath.Join(options.Cache, "keys")); err != nil {
+		return nil, err
+	}
 	w, err := locked.NewWriter(ctx, c.Out, options)
 	if err != nil {
 		return nil, err
+	}
+	if w.Foreign {
+		con.note("warning: a key that this folder lacks has signed the backup so far, so `restore` will ask for --as-of. " +
+			"If an earlier copy of the folder has admin/backup.key, put that in this one, and run this again.")
 	}
 	warnOfMeddling(con, w.Backup)
 	return w, nil
@@ -63,9 +70,12 @@ func (c *backupCmd) toBucket(ctx context.Context, con *console) error {
 		return err
 	}
 	var last history.Update
-	err = c.updateBucket(ctx, con, w, func(u history.Update) bool {
-		last = u
-		return u.Unfinished || u.ChoresLeft
+	err = c.withCluster(ctx, con, func(from history.Storage, note func(history.Update)) (err error) {
+		last, err = history.CompleteBucket(ctx, w, from, history.Scope{AllObjects: c.Reread}, func(u history.Update) { noteProgress(con, u) })
+		if err == nil {
+			note(last)
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -73,10 +83,10 @@ func (c *backupCmd) toBucket(ctx context.Context, con *console) error {
 	if _, err := w.Sweep(ctx, last.Report); err != nil {
 		con.note("warning: the versions whose locks have ended can't be deleted: %v", err)
 	}
-	if last.Trouble != nil {
+	if last.Losses != nil {
+		return errors.Join(last.Losses, last.Trouble)
+	} else if last.Trouble != nil {
 		return fmt.Errorf("the backup is whole, but its index, its locks or its deletions are behind: %w", last.Trouble)
-	} else if last.Losses != nil {
-		return last.Losses
 	}
 	c.conclude(ctx, con, last.Manifest, last.LockedUntil)
 	return nil
@@ -97,80 +107,73 @@ func (c *backupCmd) follow(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	var sweeping sync.WaitGroup
-	defer sweeping.Wait()
+	upkeep := history.NewUpkeep(w, history.Scope{AllObjects: c.Reread}, func(err error) { con.note("warning: %v", err) })
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	latest := make(chan locked.Report, 1)
-	sweeping.Go(func() { sweepOften(ctx, con, w, latest) })
+	background.Go(func() { upkeep.Run(ctx) })
 
-	var whole history.Update
-	began := time.Now() // the latest update. Its manifest's time may be by another clock
-	next := func(u history.Update) bool {
-		if err := errors.Join(u.Trouble, u.Losses); err != nil {
-			con.note("warning: %v", err)
-		}
-		if !u.Unfinished {
-			whole = u
+	var last history.Update // that was finished
+	keepUp := func(from history.Storage, note func(history.Update)) error {
+		for ctx.Err() == nil {
+			began := time.Now() // the manifest's time may be by another clock
+			u, err := history.UpdateBucket(ctx, w, from)
+			if err != nil {
+				return err
+			}
+			u.Losses = cmp.Or(u.Losses, upkeep.Damage())
+			if err := errors.Join(u.Trouble, u.Losses); err != nil {
+				con.note("warning: %v", err)
+			}
+			if noteProgress(con, u); u.Unfinished {
+				continue
+			}
+			last = u
+			note(u)
 			con.note("The backup has %d segments, and all from before %s.", u.Head.Number, u.Manifest.Time.Format(time.RFC3339))
 			access.Remember(ctx, c.Dir) // or the next update does
+			if upkeep.After(u); !u.ChoresLeft {
+				process.Sleep(ctx, every-time.Since(began))
+			}
 		}
-		select {
-		case <-latest:
-		default:
-		}
-		latest <- u.Report
-		goesOn := u.Unfinished || u.ChoresLeft || process.Sleep(ctx, every-time.Since(began))
-		began = time.Now()
-		return goesOn
+		return nil
 	}
 	for ctx.Err() == nil {
-		switch err := c.updateBucket(ctx, con, w, next); {
+		switch err := c.withCluster(ctx, con, keepUp); {
 		case errors.Is(err, history.ErrRefused), errors.Is(err, archive.ErrOtherHistory):
 			return err
 		case err != nil && ctx.Err() == nil:
 			awaitRetry(err)
 		}
 	}
-	if whole.Manifest == nil {
+	if last.Manifest == nil {
 		return errors.New("it was stopped before it had finished an update")
+	} else if last.Losses != nil {
+		return last.Losses
 	}
-	c.report(con, whole.Manifest, whole.LockedUntil)
+	c.report(con, last.Manifest, last.LockedUntil)
 	return nil
 }
 
-func sweepOften(ctx context.Context, con *console, w *locked.Writer, latest <-chan locked.Report) {
-	for pause := time.Duration(0); process.Sleep(ctx, pause); pause = w.Lock / 4 {
-		select {
-		case <-ctx.Done():
-		case report := <-latest:
-			if _, err := w.Sweep(ctx, report); err != nil && ctx.Err() == nil {
-				con.note("warning: the versions whose locks have ended can't be deleted: %v", err)
-			}
-		}
+func noteProgress(con *console, u history.Update) {
+	if u.Unfinished {
+		con.note("Copied %d of %d segments.", u.Head.Number, u.Manifest.Inventory.Head.Number)
 	}
 }
 
-// updateBucket goes on for as long as next says. It reads the folder once, so the caller that repeats it hears of new stores and keys.
-func (c *backupCmd) updateBucket(ctx context.Context, con *console, w *locked.Writer, next func(history.Update) bool) error {
+// withCluster gives a function the cluster's storage, and a way to tell the cluster of a finished update.
+// It reads the folder once, so the caller that repeats it hears of new stores and keys.
+func (c *backupCmd) withCluster(ctx context.Context, con *console, use func(_ history.Storage, note func(history.Update)) error) error {
 	operator, err := loadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}
 	return withStorage(operator, func(storage history.Storage, credentials *rpc.Credentials) error {
-		for {
-			u, err := history.UpdateBucket(ctx, w, withFirstTokens{storage, c.Dir})
-			if err != nil {
-				return err
-			}
-			if u.Unfinished {
-				con.note("Copied %d of %d segments.", u.Head.Number, u.Manifest.Inventory.Head.Number)
-			} else if u.Losses == nil && u.Trouble == nil { // or else the alerts are to fire
+		return use(withFirstTokens{storage, c.Dir}, func(u history.Update) {
+			if u.Losses == nil && u.Trouble == nil { // or else the alerts are to fire
 				c.note(ctx, con, operator, credentials, u.Manifest.Time)
 			}
-			if !next(u) {
-				return nil
-			}
-		}
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -32,20 +33,24 @@ func init() {
 }
 
 type fsckCmd struct {
-	Data   []string `arg:"" optional:"" help:"Stores' data folders, or backups of them."`
+	Data   []string `arg:"" optional:"" help:"Stores' data folders, or backups of them: folders, or s3:// URLs."`
 	Dir    string   `type:"path" help:"A cluster's folder: check its storage, against what the cluster has committed if it is running."`
 	Stores []string `placeholder:"STORE" help:"The stores that run from that folder. Needed if the cluster is on several hosts."`
 	From   moment   `placeholder:"WHEN" help:"Check only the outcomes from then on: a day in UTC, or a time as in RFC 3339."`
 	// AllPacks finds damage within old packs. It is off because it downloads all of history. Turn it on if the bucket is in doubt. See journal/tiers.md.
-	AllPacks bool `help:"Read every pack in the cold bucket. By default each is looked for, and the newest GiB is read."`
+	AllPacks bool `help:"Read every pack in the cold bucket, or every object of a locked backup. By default each is looked for, and a GiB is read."`
 }
 
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	for i, data := range c.Data {
-		if isURL(data) {
-			return usageError(errors.New("fsck reads only folders. To check a locked backup, restore it into a new cluster, and run `fsck --dir` there with --all-packs"))
+		switch isBucket := history.IsBucket(data); {
+		case isBucket && !c.From.start.IsZero():
+			return usageError(errors.New("--from needs a folder"))
+		case !isBucket && isURL(data):
+			return usageError(fmt.Errorf("%s is neither a folder nor like 's3://BUCKET?endpoint=…'", data))
+		case !isBucket:
+			c.Data[i] = kong.ExpandPath(data)
 		}
-		c.Data[i] = kong.ExpandPath(data)
 	}
 	var want archive.Inventory
 	var operator *cluster.Config
@@ -97,23 +102,28 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			}
 			return committed, nil
 		})
-		if errors.Is(err, store.ErrUnavailable) {
+		if errors.Is(err, store.ErrUnavailable) && history.IsBucket(data) {
+			unsure = append(unsure, fmt.Errorf("%s could not be checked: %w", data, err))
+			continue
+		} else if errors.Is(err, store.ErrUnavailable) {
 			unsure = append(unsure, fmt.Errorf("%s has no damage, but its packs could not be checked: %w", data, err))
 			continue
 		} else if err != nil {
 			return err
 		}
-		if locked := checkKeys(f, operator); locked && answered && operator.Role == cluster.Admin && !history.Is(data) {
+		if locked := checkKeys(f, operator); locked && answered && operator.Role == cluster.Admin && !isBackup(data) {
 			return errLockedStorage
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
 		if line += describeLost(f); f.Skipped > 0 {
 			line += fmt.Sprintf("; the first %d segments are left out", f.Skipped)
 		}
-		if f.Cold > 0 {
+		if history.IsBucket(data) {
+			line = fmt.Sprintf("%s: %d segments, and %d of those were read", data, f.Segments, f.Segments-f.Unread)
+		} else if f.Cold > 0 {
 			line += fmt.Sprintf("; %d segments are in the cold bucket, and %d of those were read", f.Cold, f.Cold-f.Unread)
 		}
-		if !f.IndexChecked && len(f.Problems) == 0 && !history.Is(data) {
+		if !f.IndexChecked && len(f.Problems) == 0 && !isBackup(data) {
 			line += "; running, so it checks its own index and state"
 		}
 		archives[data], lines = f, append(lines, line)
@@ -123,7 +133,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	}
 	if len(problems) > 0 {
 		con.note("%s", strings.Join(lines, "\n"))
-		return fmt.Errorf("found damage, which a running store repairs from its peers:\n%s", strings.Join(problems, "\n"))
+		return fmt.Errorf("found damage, which a running store repairs from its peers, and an update of a backup from its cluster:\n%s", strings.Join(problems, "\n"))
 	}
 	if answered {
 		lacking, err := admin.Lacking(ctx, operator)
@@ -177,9 +187,17 @@ func checkKeys(f *fsck.Findings, operator *cluster.Config) (locked bool) {
 	return err != nil && !f.Keyring.IsNone()
 }
 
+func isBackup(data string) bool { return history.IsBucket(data) || history.Is(data) }
+
 // checkFolder checks a backup or a store's data.
 func checkFolder(ctx context.Context, dir string, scope archive.Scope, wanted func(inUse bool) (archive.Inventory, error)) (*fsck.Findings, error) {
-	if history.Is(dir) {
+	if history.IsBucket(dir) {
+		m, err := history.OpenBucket(ctx, dir, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		return m.Fsck(ctx, history.Scope{AllObjects: scope.AllPacks})
+	} else if history.Is(dir) {
 		return history.Fsck(ctx, dir, scope.From)
 	}
 	return admin.FsckAgainst(ctx, dir, scope, wanted)

@@ -29,7 +29,7 @@ import (
 
 var newLocked = flag.String("write-locked", "", "a file to which to write a locked backup of this program's format")
 
-// A version is one of a bucket's. The file locked-1 has all of a backup of the thin log, as release 0.3.0 wrote it.
+// A version is one of a bucket's. The files locked-1 and locked-2 have all of a backup of the thin log, as releases 0.3.0 and 0.3.1 wrote it.
 type version struct {
 	Key, ID string
 	Data    []byte
@@ -41,7 +41,7 @@ type thinCluster struct{}
 const weights = "a model's blob"
 
 func (thinCluster) Contents(context.Context) (*store.Contents, error) {
-	c := &store.Contents{Cluster: "golden", Format: 2, Head: store.BlobOf(6, read("thin/6.seg")), FirstTokens: map[string]string{"hash": "acme"}}
+	c := &store.Contents{Cluster: "golden", Format: store.CurrentFormat, Head: store.BlobOf(6, read("thin/6.seg")), FirstTokens: map[string]string{"hash": "acme"}}
 	c.Files = []store.FileBlobs{{File: store.ModelKey{Name: "weights"}, Blobs: []store.Digest{sha256.Sum256([]byte(weights))}}}
 	return c, codec.Unmarshal(read("thin/keyring"), &c.Keyring)
 }
@@ -56,7 +56,8 @@ func (thinCluster) Get(_ context.Context, blob store.Blob) ([]byte, error) {
 func writeLocked(t *testing.T) {
 	ctx := t.Context()
 	bucket := e2e.Must(e2e.StartBucket(t).CreateLocked(ctx))
-	w := e2e.Must(locked.NewWriter(ctx, bucket.URL, locked.Options{Lock: time.Hour, Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Cache: t.TempDir()}))
+	w := e2e.Must(locked.NewWriter(ctx, bucket.URL, locked.Options{Lock: time.Hour, Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Cache: t.TempDir(),
+		EarlierKeys: []ed25519.PrivateKey{ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))}}))
 	e2e.Must(history.UpdateBucket(ctx, w, thinCluster{}))
 	var all []version
 	for _, v := range e2e.Must(bucket.Versions(ctx, "backup/")) {
@@ -90,10 +91,19 @@ func TestALockedBackup(t *testing.T) {
 	if *newLocked != "" {
 		writeLocked(t)
 	}
+	for _, name := range []string{"locked-1", "locked-2"} {
+		t.Run(name, func(t *testing.T) { readLocked(t, name) })
+	}
+}
+
+func readLocked(t *testing.T, name string) {
 	var versions []version
-	e2e.Check(t, codec.Unmarshal(read("locked-1"), &versions))
+	e2e.Check(t, codec.Unmarshal(read("%s", name), &versions))
 	ctx, dir := t.Context(), filepath.Join(t.TempDir(), archive.Folder)
 	b := e2e.Must(locked.Open(ctx, serve(t, versions), time.Time{}))
+	if f := e2e.Must(b.Check(ctx, e2e.Must(b.Contents(false)), true, func([]byte) {})); f.Mendable() || f.Read != 6 || f.Unanswered != nil {
+		t.Errorf("its check finds %+v", f)
+	}
 	got, want := e2e.Must(b.Contents(true)), e2e.Must(thinCluster{}.Contents(ctx))
 	if got.Cluster != want.Cluster || got.Head != want.Head || got.FirstTokens["hash"] != "acme" || !bytes.Equal(got.Keyring.Wrapped, want.Keyring.Wrapped) {
 		t.Errorf("its ledger is %+v", got)

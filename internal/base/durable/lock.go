@@ -31,6 +31,15 @@ func LockFolder(dir string) (*flock.Flock, error) {
 	return lock, nil
 }
 
+// ShareFolder keeps LockFolder out of a folder, which may be read-only. It fails only with ErrLocked: where it can't lock, LockFolder has never run, or can't.
+func ShareFolder(dir string) (unlock func() error, _ error) {
+	lock := flock.New(filepath.Join(dir, LockName))
+	if locked, err := lock.TryRLock(); err == nil && !locked {
+		return nil, fmt.Errorf("%s %w", dir, ErrLocked)
+	}
+	return lock.Close, nil
+}
+
 // LockDir waits until this process alone holds the lock of an existing folder.
 func LockDir(dir string) (unlock func() error, _ error) {
 	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))

@@ -23,7 +23,7 @@ type Ledger interface {
 // Blobs are the built-in stores' archives, a bucket, or a backup's folder.
 type Blobs interface {
 	// Get returns a blob that a ledger names. If it fails with ErrUnavailable, the blob may yet be sound.
-	// The error for a segment may be a LostBody.
+	// The error for a segment may be a LostBody. That for a job's piece may be ErrGivenUp, and a Target then goes without the piece.
 	Get(ctx context.Context, blob Blob) ([]byte, error)
 }
 
@@ -81,6 +81,8 @@ type Contents struct {
 	Cached    map[ModelKey][]byte
 	Files     []FileBlobs
 	Keyring   Keyring
+	// FilesAreListed says that the Files are those that a bucket has now. A file that they lack shows a lost object, and not a ledger that has gone back.
+	FilesAreListed bool
 }
 
 // A ModelKey names a model file or a cached value.

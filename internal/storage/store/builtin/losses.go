@@ -56,7 +56,8 @@ func askEach[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Re
 	return replies, asking.Wait()
 }
 
-func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []store.LostSegment, _ error) {
+// lackedByAll leaves it to salvage to find a copy in some other place, and the IDs.
+func (c *Client) lackedByAll(ctx context.Context, first, last uint64) (lacked []store.LostSegment, _ error) {
 	lists, err := askEach(ctx, c, LackingCall, HeadingsQuery{First: first, Count: int(last - first + 1)})
 	if err != nil {
 		return nil, err
@@ -68,9 +69,37 @@ func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []s
 				s.Heading, s.Buried, lackers = cmp.Or(s.Heading, list[i].Heading), s.Buried && list[i].Buried, lackers+1
 			}
 		}
-		if lackers < len(lists) {
-			continue
+		if lackers == len(lists) {
+			lacked = append(lacked, s)
 		}
+	}
+	return lacked, nil
+}
+
+// LostBody returns nil unless every store says that it lacks a segment, and some store has its heading.
+func (c *Client) LostBody(ctx context.Context, number uint64) *store.LostBody {
+	lacked, _ := c.lackedByAll(ctx, number, number)
+	if len(lacked) == 0 || lacked[0].Heading == nil {
+		return nil
+	}
+	h := *lacked[0].Heading
+	return &store.LostBody{Cause: errors.New("no store has it"), Heading: h, Read: func(ctx context.Context) (store.Remains, error) {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Minute) // for a pass over the index
+		defer cancel()
+		best, err := c.salvage(ctx, h)
+		if err == nil && best.HasCopy {
+			err = fmt.Errorf("%w: a store has just found a copy", store.ErrUnavailable)
+		}
+		return best.Remains, err
+	}}
+}
+
+func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []store.LostSegment, _ error) {
+	lacked, err := c.lackedByAll(ctx, first, last)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range lacked {
 		var best Salvage
 		if s.Heading != nil {
 			if best, err = c.salvage(ctx, *s.Heading); err != nil {

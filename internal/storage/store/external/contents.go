@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
@@ -107,8 +108,10 @@ func (r *Reader) addFiles(ctx context.Context, c *store.Contents) error {
 		file, known := r.hashed[list.File]
 		if serial := c.Catalog.Lives[list.File.Model].Serial; !known || file.serial != serial {
 			data, err := Examiner{r.store}.File(ctx, list.File.Model, list.File.Name)
-			if err != nil {
+			if errors.Is(err, store.ErrUnavailable) {
 				return err
+			} else if err != nil {
+				continue // a damaged file is as good as missing
 			}
 			file = hashedFile{serial: serial}
 			for blob := range slices.Chunk(data, store.MaxBlob) {
@@ -126,7 +129,7 @@ func (r *Reader) addFiles(ctx context.Context, c *store.Contents) error {
 
 // readContents returns all but the files. The snapshot is durable once the same server has made a later commit.
 func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
-	c := &store.Contents{Cluster: s.cluster, Term: 1}
+	c := &store.Contents{Cluster: s.cluster, Term: 1, FilesAreListed: true}
 	var later state
 	var tokens []store.Tokens
 	var rings []store.Keyring
@@ -192,7 +195,10 @@ func readCached(into *map[store.ModelKey][]byte) read {
 // Get implements store.Blobs.
 func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error) {
 	if blob.Number > 0 {
-		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func() (err error) { data, err = r.store.readOrMend(ctx, blob.Number); return err })
+		err := examine(ctx, fmt.Sprint("segment ", blob.Number), func(ctx context.Context) (err error) {
+			data, err = r.store.readOrMend(ctx, blob.Number)
+			return err
+		})
 		if err != nil && !errors.Is(err, store.ErrUnavailable) {
 			err = r.store.whatRemains(ctx, blob.Number, err)
 		}
@@ -200,7 +206,7 @@ func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error
 	}
 	part, known := r.parts[blob.Hash]
 	if !known {
-		return r.store.examinePiece(ctx, blob.Hash)
+		return missingIfDamaged(r.store.examinePiece(ctx, blob.Hash))
 	}
 	data, err := Examiner{r.store}.File(ctx, part.file.Model, part.file.Name)
 	data = data[min(len(data), part.index*store.MaxBlob):]
@@ -209,6 +215,14 @@ func (r *Reader) Get(ctx context.Context, blob store.Blob) (data []byte, _ error
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		maps.DeleteFunc(r.hashed, func(file store.ModelKey, _ hashedFile) bool { return file.Model == part.file.Model })
+	}
+	return missingIfDamaged(data, err)
+}
+
+// missingIfDamaged takes the result of a read that was examined.
+func missingIfDamaged(data []byte, err error) ([]byte, error) {
+	if err != nil && !errors.Is(err, store.ErrUnavailable) {
+		err = &rpc.Error{Code: store.MissingCode, Message: err.Error()}
 	}
 	return data, err
 }

@@ -15,12 +15,25 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
+// tryTime bounds one try, which may fetch a whole segment over a slow link.
+const tryTime = 4 * stepTime
+
+func within(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := call(ctx)
+	if err != nil && ctx.Err() != nil {
+		return store.Unavailable(err)
+	}
+	return err
+}
+
 // examine repeats a check of something until it succeeds, or has shown damage twice. If it has done neither after stepTime,
 // the error is store.ErrUnavailable, which damage never is.
-func examine(ctx context.Context, what string, check func() error) error {
+func examine(ctx context.Context, what string, check func(context.Context) error) error {
 	began, damaged := time.Now(), false
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		switch err := check(); {
+		switch err := within(ctx, tryTime, check); {
 		case err == nil:
 			return nil
 		case errors.Is(err, blobs.ErrForked) || !errors.Is(err, bucket.ErrNoAnswer) && !errors.Is(err, store.ErrUnavailable):
@@ -38,13 +51,13 @@ func examine(ctx context.Context, what string, check func() error) error {
 type Examiner struct{ *Store }
 
 func (e Examiner) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
-	err := examine(ctx, fmt.Sprint("segment ", number), func() (err error) { segment, err = parsed(e.readNumbered(ctx, number)); return err })
+	err := examine(ctx, fmt.Sprint("segment ", number), func(ctx context.Context) (err error) { segment, err = parsed(e.readNumbered(ctx, number)); return err })
 	return segment, err
 }
 
 func (e Examiner) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	object := blobs.FileName(model, name)
-	err := examine(ctx, object, func() (err error) {
+	err := examine(ctx, object, func(ctx context.Context) (err error) {
 		data, err = e.bucket.Get(ctx, object)
 		e.outcomes.lost.reportLoss(ctx, object, err)
 		return err

@@ -36,7 +36,7 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 	}
 	f, unnamed, counter := fsck.New(head.Number), now.Unnamed, now.Incarnation.Counter
 	f.IndexChecked = true
-	err = examine(ctx, blobs.IncarnationName(counter), func() error { _, err := s.bucket.ReadIncarnation(ctx, counter); return err })
+	err = examine(ctx, blobs.IncarnationName(counter), func(ctx context.Context) error { _, err := s.bucket.ReadIncarnation(ctx, counter); return err })
 	err = f.Note("the incarnation", err)
 	for pieces := store.PiecesOf(open); err == nil && len(pieces) > 0; pieces = pieces[1:] { // before their lines are decided
 		err = f.Note(blobs.PieceName(pieces[0]), s.checkPiece(ctx, pieces[0]))
@@ -93,11 +93,11 @@ func (l markedLog) Get(ctx context.Context, want store.Blob) (data []byte, err e
 			return nil, err
 		}
 	}
-	err = examine(ctx, blobs.MarkerName(want.Number), func() error { return l.bucket.CheckMarker(ctx, want) })
+	err = examine(ctx, blobs.MarkerName(want.Number), func(ctx context.Context) error { return l.bucket.CheckMarker(ctx, want) })
 	if err := l.findings.Note(fmt.Sprint("the marker of segment ", want.Number), err); err != nil {
 		return nil, err
 	}
-	err = examine(ctx, fmt.Sprint("segment ", want.Number), func() (err error) {
+	err = examine(ctx, fmt.Sprint("segment ", want.Number), func(ctx context.Context) (err error) {
 		data, err = l.bucket.ReadSegment(ctx, want)
 		l.outcomes.lost.reportLoss(ctx, blobs.SegmentName(want), err)
 		if h, _, _ := store.CutHeader(data); l.disposal.FormOf(data).TooFull {
@@ -123,7 +123,7 @@ func (s *Store) headAt(ctx context.Context, number uint64) (head store.Head, _ e
 		summaries, err := s.Summaries(ctx, number, number)
 		head = store.Head{Number: number, Hash: summaries[number].Hash}
 		if err == nil && len(summaries) == 0 { // the segment is older than the table
-			err = examine(ctx, blobs.MarkerName(number), func() (err error) { head, err = s.bucket.ReadMarker(ctx, number); return err })
+			err = examine(ctx, blobs.MarkerName(number), func(ctx context.Context) (err error) { head, err = s.bucket.ReadMarker(ctx, number); return err })
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ package external
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -146,7 +147,7 @@ func (r *repair) loadJobs(ctx context.Context, c *store.Contents, from store.Blo
 		if err == nil {
 			err = r.bucket.Put(ctx, blobs.PieceName(hash), data)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, store.ErrGivenUp) {
 			return err
 		}
 	}
@@ -181,6 +182,6 @@ func (t *txn) lose(jobs []store.JobStatus, lostPieces []store.Digest) {
 }
 
 func (s *ledger) examinePiece(ctx context.Context, hash store.Digest) (data []byte, _ error) {
-	err := examine(ctx, blobs.PieceName(hash), func() (err error) { data, err = s.bucket.ReadPiece(ctx, hash); return err })
+	err := examine(ctx, blobs.PieceName(hash), func(ctx context.Context) (err error) { data, err = s.bucket.ReadPiece(ctx, hash); return err })
 	return data, err
 }

@@ -26,7 +26,7 @@ func load(ctx context.Context, s *external.Store, c *store.Contents, progress fu
 }
 
 func backUp(t *testing.T, s *external.Store, dir string) (*history.Manifest, error) {
-	return history.Take(t.Context(), dir, external.NewReader(s))
+	return history.Take(t.Context(), dir, storetest.Bare{Storage: external.NewReader(s)})
 }
 
 func TestABackupFollowsTheDatabaseAndRestoresIt(t *testing.T) {

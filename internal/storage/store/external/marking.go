@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
 // This file keeps the bucket's markers, which package blobs describes, in step with the database's head.
@@ -59,14 +60,22 @@ func (s *ledger) ensureMarker(ctx context.Context, head store.Head) error {
 
 // marked reads a marker, and makes a lost one again from the database's summary. It returns store.ErrNotFound if there is neither.
 func (s *ledger) marked(ctx context.Context, number uint64) (store.Head, error) {
-	if head, err := s.bucket.ReadMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
-		return head, err
+	marked, unread := s.bucket.ReadMarker(ctx, number)
+	if !errors.Is(unread, store.ErrNotFound) {
+		return marked, unread
 	}
-	summaries, err := s.Summaries(ctx, number, number)
+	summaries, err := s.Summaries(ctx, number, number+1)
 	summary, ok := summaries[number]
 	if !ok {
 		return store.Head{}, cmp.Or(err, error(store.ErrNotFound))
 	}
 	head := store.Head{Number: number, Hash: summary.Hash}
+	if _, isBelowHead := summaries[number+1]; !isBelowHead {
+		return head, s.ensureMarker(ctx, head)
+	}
+	// A child is committed only after its parent is marked. So this marker was there once, and its segment may be lost with it.
+	if err := s.bucket.WriteMarker(ctx, head, unread); !errors.Is(err, bucket.ErrExists) {
+		return head, err
+	}
 	return head, s.ensureMarker(ctx, head)
 }

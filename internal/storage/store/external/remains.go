@@ -5,6 +5,8 @@ package external
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -13,9 +15,15 @@ import (
 
 // whatRemains returns a store.LostBody, or else the cause if the header can't be read either.
 func (s *outcomes) whatRemains(ctx context.Context, number uint64, cause error) error {
-	header, unread := s.readMarked(ctx, number, s.bucket.ReadHeader)
+	var header []byte
+	unread := examine(ctx, fmt.Sprint("the header of segment ", number), func(ctx context.Context) (err error) {
+		header, err = s.readMarked(ctx, number, s.bucket.ReadHeader)
+		return err
+	})
 	heading, err := store.ParseHeading(header)
-	if unread != nil || err != nil || heading.Format1 {
+	if errors.Is(unread, store.ErrUnavailable) {
+		return unread
+	} else if unread != nil || err != nil || heading.Format1 {
 		return cause
 	}
 	return &store.LostBody{Cause: cause, Heading: heading, Read: func(ctx context.Context) (store.Remains, error) { return s.readRemains(ctx, heading) }}

@@ -2,7 +2,8 @@ package fsck
 
 import "github.com/sliceproof/sliceproof/internal/storage/store"
 
-func (f *Findings) noteVersions(segment *store.Segment) {
+// NoteVersions is for a segment that is read other than by CheckLog.
+func (f *Findings) NoteVersions(segment *store.Segment) {
 	if f.versions == nil {
 		f.versions = map[store.Digest]uint64{}
 	}

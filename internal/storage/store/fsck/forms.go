@@ -15,6 +15,7 @@ type Forms struct {
 	erased               map[string]uint64 // by the tenant whose rows it lacks
 	before               int64             // what the expired one needs of a store.Disposal
 	generations          map[uint32]uint64 // by the keys that it needs
+	encrypted            bool
 	// lost are those that have only their store.Remains.
 	lost []lostSegment
 }
@@ -38,7 +39,7 @@ func (f *Forms) Add(h store.Heading, deleted store.Disposal) {
 		f.erased, f.generations = map[string]uint64{}, map[uint32]uint64{}
 	}
 	if !h.Format1 && deleted.Before == 0 {
-		f.generations[h.Period.Generation] = h.Number
+		f.generations[h.Period.Generation], f.encrypted = h.Number, f.encrypted || h.Period.Time > 0
 	}
 	for _, tenant := range deleted.Erased {
 		f.erased[tenant] = h.Number
@@ -73,6 +74,14 @@ func (f *Forms) Misfits(ring store.Keyring) (problems []string) {
 		problems = append(problems, fmt.Sprintf("segment %d is in the clear, though the migration is complete: if release 0.1.0 has run since, run `store migrate` again", f.plain))
 	}
 	return problems
+}
+
+// Encrypted reports whether some segment has outcomes under a keyring's keys.
+func (f *Forms) Encrypted() bool { return f.encrypted }
+
+// Deleted returns all that any of the segments lacks.
+func (f *Forms) Deleted() store.Disposal {
+	return store.Disposal{Before: f.before, Erased: slices.Collect(maps.Keys(f.erased))}
 }
 
 // Losses says what the segments lack, though some keyring can read it. It names one segment for each cause.

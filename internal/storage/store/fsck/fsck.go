@@ -187,7 +187,7 @@ func (f *Findings) read(ctx context.Context, blobs store.Blobs, want store.Blob)
 		return nil, heading, fmt.Errorf("segment %d is in its place", segment.Number)
 	}
 	f.count(segment.Usage())
-	f.noteVersions(segment)
+	f.NoteVersions(segment)
 	heading, err = store.ParseHeading(data)
 	f.Forms.Add(heading, store.Deleted(data))
 	heading.Hash = store.SegmentHash(data) // which covers the body too

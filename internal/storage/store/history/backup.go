@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -35,7 +35,9 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
 	}
 	lock, err := durable.LockFolder(dir)
-	if err != nil {
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("%w, which updates it or restores it: run this again once that has ended", err)
+	} else if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
@@ -87,22 +89,35 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	if err := copied.Finish(ctx); err != nil {
 		return nil, fmt.Errorf("the backup is whole, but still has bytes that have expired, or been erased or encrypted: %w", err)
 	}
-	if m.lacksFile { // a retired version's card is a loss only while a result needs it
-		findings, err := Fsck(ctx, dir, time.Time{})
-		if err != nil {
-			return nil, err
-		}
-		losses = findings.Problems
+	scope := Scope{copied: &copied}
+	if m.lacksCard { // which is a loss only while a result needs it
+		scope.copied = nil
 	}
-	if len(losses) > 0 {
-		return nil, errLosses(losses)
+	verdict, err := m.Judge(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(errLosses(verdict.All()), errCarried(m.carried)); err != nil {
+		return nil, err
 	}
 	return m, nil
 }
 
+// errLosses returns nil if there are none.
 func errLosses(losses []string) error {
+	if len(losses) == 0 {
+		return nil
+	}
 	return fmt.Errorf("the backup is written, but the cluster gave it less than it should hold: %s. Run this again, and see `sliceproof fsck`",
 		strings.Join(losses, "; "))
+}
+
+// errCarried takes takeLedger's lines, and returns nil if there are none.
+func errCarried(lacking []string) error {
+	if len(lacking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the backup is written, and keeps files that the cluster has lost. In the cluster, %s", strings.Join(lacking, "; "))
 }
 
 // statesIn lists the files that have a name like statePath's, and nothing else that the folder may hold.
@@ -111,7 +126,7 @@ func statesIn(dir string) []string {
 }
 
 // takeState writes the ledger's contents beside the previous ones, and returns the manifest to go with them. It leaves out
-// the files that have lost a blob, unless the previous ones have them.
+// the files that have lost a blob.
 func takeState(ctx context.Context, previous *Manifest, from Storage, lost []store.Digest) (*Manifest, error) {
 	partial := filepath.Join(previous.dir, "state-partial")
 	if _, err := readState(partial, false); unreadable(err) {
@@ -125,14 +140,15 @@ func takeState(ctx context.Context, previous *Manifest, from Storage, lost []sto
 	if err != nil {
 		return nil, err
 	}
-	c, lacking, err := takeLedger(ctx, from, previous.dir, held)
+	c, lacking, isCarried, err := takeLedger(ctx, from, previous.dir, held)
 	if err != nil {
 		return nil, err
 	}
-	lacksFile := lacking != nil || lacksCard(c)
-	lacksFile = leaveOutLost(c, lost, previous.Inventory.Files) || lacksFile
+	leaveOutLost(c, lost, held...)
 	m := manifestOf(c)
-	m.dir, m.lacksFile = previous.dir, lacksFile
+	if m.dir, m.lacksCard = previous.dir, lacksCard(c); isCarried {
+		m.carried = lacking
+	}
 	f, err := os.OpenFile(partial, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
@@ -142,7 +158,7 @@ func takeState(ctx context.Context, previous *Manifest, from Storage, lost []sto
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return nil, fmt.Errorf("the backup can't be written: %w", err)
 	}
-	if _, err := readState(partial, false); err != nil { // since Check compares only its hash
+	if _, err := readState(partial, false); err != nil { // since Judge compares only its hash
 		return nil, err
 	}
 	return m, m.nameState(partial)

@@ -31,6 +31,9 @@ func header(number uint64) store.Header {
 
 func newSmall(format1 bool) *small {
 	c := &small{contents: store.Contents{Cluster: "c"}}
+	if !format1 {
+		c.contents.Keyring = store.Keyring{ID: 1, Serial: 1}
+	}
 	for range 3 {
 		c.decide(format1)
 	}
@@ -156,7 +159,6 @@ func TestABackupWithOpenRequestsIsUpdatedAfterTheMigration(t *testing.T) {
 
 func TestABackupThatOverlapsAnExpiryHasItsKeyring(t *testing.T) {
 	c, dir := newSmall(false), t.TempDir()
-	c.contents.Keyring = store.Keyring{ID: 1, Serial: 1}
 	expire := sync.OnceFunc(func() { c.contents.Keyring = store.Keyring{ID: 1, Serial: 2, Disposal: store.Disposal{Before: 2}} })
 	c.beforeGet = func(uint64) error { expire(); return nil }
 	take(t, dir, c)

@@ -7,7 +7,7 @@
 //	state-HASH   the ledger's contents, as a snapshot of a built-in store's state
 //	archive/     the segments up to their head, and the models, as a built-in store keeps them
 //
-// It promises that an interrupted backup leaves the previous one whole, and that a backup which Check passes can be restored.
+// It promises that an interrupted backup leaves the previous one whole, and that a backup which Judge passes can be restored (judge.go).
 // It imports packages store, fsck, locked and modelfile, and those below builtin that have these files' formats.
 package history
 
@@ -28,9 +28,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
-	"github.com/sliceproof/sliceproof/internal/storage/store/fsck"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
-	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 )
 
 // A Manifest says what a backup holds. It is also the backup's store.Blobs.
@@ -47,8 +45,9 @@ type Manifest struct {
 	// The backup is in the folder dir, unless it is Locked.
 	dir    string
 	Locked *locked.Backup `json:"-" cbor:"-"`
-	// lacksFile says, while it is being taken, that a published version may lack one.
-	lacksFile bool
+	// While it is being taken, lacksCard says that a published version has none, and carried names the versions whose files only the backup has.
+	lacksCard bool
+	carried   []string
 	// EndedInNew may be set before a Restore into another cluster, to the hashes of that one's tokens that are to be revoked.
 	EndedInNew map[string]bool `json:"-" cbor:"-"`
 	// IssuedInNew may be set before such a Restore too, to the entries of that cluster's store.Tokens.Issued.
@@ -125,25 +124,6 @@ func (m *Manifest) Beyond() uint64 {
 	return 0
 }
 
-// Check reads all of the backup. If it finds no problem, the backup can be restored.
-func (m *Manifest) Check(ctx context.Context) (*fsck.Findings, error) {
-	return m.check(ctx, time.Time{}, false)
-}
-
-func (m *Manifest) check(ctx context.Context, from time.Time, twice bool) (*fsck.Findings, error) {
-	findings, err := archive.CheckCopy(ctx, m.archivePath(), m.Inventory, from, twice)
-	if err != nil {
-		return nil, err
-	}
-	// These very bytes were checked when the backup was taken.
-	if hash, err := hashFile(m.statePath()); err != nil {
-		findings.Problem("the state: %v", err)
-	} else if hash != m.State {
-		findings.Problem("the state does not match its hash")
-	}
-	return findings, nil
-}
-
 func hashFile(path string) (store.Digest, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -153,27 +133,4 @@ func hashFile(path string) (store.Digest, error) {
 	h := sha256.New()
 	_, err = io.Copy(h, f)
 	return store.Digest(h.Sum(nil)), err
-}
-
-// Fsck is Check from a time on, and also looks for requests with two outcomes, for outcomes that are gone before their time, and for
-// versions that have lost files.
-func Fsck(ctx context.Context, dir string, from time.Time) (*fsck.Findings, error) {
-	m, err := Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	findings, err := m.check(ctx, from, true)
-	if err != nil {
-		return nil, err
-	}
-	if len(findings.Problems) == 0 { // so the state and the blobs can be read
-		c, err := m.Contents(false)
-		if err != nil {
-			return nil, err
-		}
-		findings.Problems = append(findings.Problems, modelfile.Lacking(ctx, &c.Catalog, c.Files, m)...)
-	}
-	findings.Problems = append(findings.Problems, findings.Forms.Losses(m.Inventory.Keyring)...)
-	findings.CheckCards(m.Inventory.Files)
-	return findings, nil
 }

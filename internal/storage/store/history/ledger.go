@@ -18,38 +18,65 @@ import (
 // ErrRefused means that a cluster's history does not extend a backup's, so that an update might delete the last copy of something.
 var ErrRefused = errors.New("keep it, and use a new folder")
 
-// takeLedger returns the cluster's ledger, if that includes those that a backup has held. lacking has a line for each version that has lost a file.
-func takeLedger(ctx context.Context, from Storage, backup string, held []*store.Contents) (_ *store.Contents, lacking []string, _ error) {
+// takeLedger returns the cluster's ledger, if that includes those that a backup has held. lacking has a line for each version that has lost a file
+// in the cluster. If a bucket has lost a file that the backup has, the ledger goes on naming that, and isCarried says so.
+func takeLedger(ctx context.Context, from Storage, backup string, held []*store.Contents) (_ *store.Contents, lacking []string, isCarried bool, _ error) {
 	taken := time.Now().UTC()
 	c, err := from.Contents(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	if slices.ContainsFunc(held, func(earlier *store.Contents) bool { return earlier.Cluster != "" && earlier.Cluster != c.Cluster }) {
-		return nil, nil, fmt.Errorf("%s is a backup of another cluster: %w", backup, ErrRefused)
+		return nil, nil, false, fmt.Errorf("%s is a backup of another cluster: %w", backup, ErrRefused)
 	}
 	c.Taken, lacking = taken, modelfile.Lacking(ctx, &c.Catalog, c.Files, from)
 	for _, earlier := range held {
+		if c.FilesAreListed {
+			isCarried = carryFiles(c, earlier) || isCarried
+		}
 		switch includes, err := c.Includes(ctx, from, earlier); {
 		case err != nil:
-			return nil, nil, err
+			return nil, nil, false, err
 		case includes && c.Promises >= earlier.Promises:
-		case lacking != nil:
-			return nil, nil, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", backup, strings.Join(lacking, "; "))
+		case lacking != nil && !c.FilesAreListed:
+			return nil, nil, false, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", backup, strings.Join(lacking, "; "))
 		default:
-			return nil, nil, fmt.Errorf("%s holds something that the cluster has since gone on without: %w", backup, ErrRefused)
+			return nil, nil, false, fmt.Errorf("%s holds something that the cluster has since gone on without: %w", backup, ErrRefused)
 		}
 	}
-	return c, lacking, nil
+	return c, lacking, isCarried, nil
 }
 
-// leaveOutLost deletes from a ledger the files that have lost a blob, unless the backup had them. It reports whether there were any.
-func leaveOutLost(c *store.Contents, lost []store.Digest, had []store.FileBlobs) bool {
+// carryFiles adds to a ledger the files that it lacks of an earlier one's, unless their versions have done with them. It reports whether there were any.
+func carryFiles(c, earlier *store.Contents) bool {
 	listed := len(c.Files)
-	c.Files = slices.DeleteFunc(c.Files, func(f store.FileBlobs) bool {
-		return slices.ContainsFunc(f.Blobs, func(blob store.Digest) bool { return slices.Contains(lost, blob) }) &&
-			!slices.ContainsFunc(had, func(other store.FileBlobs) bool { return other.File == f.File })
-	})
+	has := map[store.ModelKey]bool{}
+	for _, f := range c.Files {
+		has[f.File] = true
+	}
+	for _, f := range earlier.Files {
+		if !has[f.File] && !c.Catalog.Lives[f.File.Model].Drops(f.File.Name) {
+			c.Files = append(c.Files, f)
+		}
+	}
+	return len(c.Files) > listed
+}
+
+// leaveOutLost deletes from a ledger the files with a blob that neither the cluster nor the backup has. If the backup has such a file
+// in other blobs, the ledger names those. It reports whether any file is left out.
+func leaveOutLost(c *store.Contents, lost []store.Digest, held ...*store.Contents) bool {
+	isLost := func(f store.FileBlobs) bool {
+		return slices.ContainsFunc(f.Blobs, func(blob store.Digest) bool { return slices.Contains(lost, blob) })
+	}
+	for i, f := range c.Files {
+		for j := 0; j < len(held) && isLost(c.Files[i]); j++ {
+			if k := slices.IndexFunc(held[j].Files, func(other store.FileBlobs) bool { return other.File == f.File }); k >= 0 {
+				c.Files[i] = held[j].Files[k]
+			}
+		}
+	}
+	listed := len(c.Files)
+	c.Files = slices.DeleteFunc(c.Files, isLost)
 	return len(c.Files) < listed
 }
 

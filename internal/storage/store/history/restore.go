@@ -5,24 +5,40 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 )
 
 // Restore checks the backup, and loads it into the storage of a cluster. If that is another than the backup's own, it gets
 // none of the tokens and revocations, so that nothing of the old cluster fits it. The limits and the erasures stay.
 // The backup's own cluster also gets the changes that are known to have been made since.
 func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target, acceptLoss bool, since ...store.Tokens) error {
-	blobs, lost, err := m.checkForRestore(ctx)
+	unlock, err := m.holdStill()
 	if err != nil {
 		return err
-	} else if lost != "" && !acceptLoss {
-		return fmt.Errorf("%s: if the bucket has them again, update the backup, or else add --accept-loss", lost)
+	}
+	defer unlock()
+	verdict, err := m.Judge(ctx, Scope{})
+	switch {
+	case err != nil:
+		return err
+	case len(verdict.Problems) > 0:
+		return fmt.Errorf("the backup is damaged:\n%s", strings.Join(verdict.Problems, "\n"))
+	case len(verdict.Losses) > 0 && !acceptLoss:
+		return fmt.Errorf("the backup is not whole:\n%s\nIf the cluster has what it lacks, update the backup, or else add --accept-loss", strings.Join(verdict.Losses, "\n"))
 	}
 	c, err := m.Contents(true)
 	if err != nil {
 		return err
+	}
+	leaveOutLost(c, verdict.lostBlobs)
+	var blobs store.Blobs = asJudged{m, verdict}
+	if m.Locked != nil {
+		blobs = lockedAsJudged{asJudged{m, verdict}}
 	}
 	c.Keyring = m.Inventory.Keyring // which the caller may have put under another master key
 	for _, changes := range since {
@@ -35,20 +51,45 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 	return to.Load(ctx, c, blobs, acceptLoss)
 }
 
-// checkForRestore returns the backup's blobs, and says which segment's body they lack, if any. It reads all of a folder.
-// A locked backup is checked as it is read, since reading all of it first would take days.
-func (m *Manifest) checkForRestore(ctx context.Context) (_ store.Blobs, lost string, _ error) {
+// holdStill keeps updates out of a folder, since one would delete rows that the manifest's keyring can read.
+func (m *Manifest) holdStill() (unlock func() error, _ error) {
 	if m.Locked != nil {
-		return m.Locked, m.Locked.Lacks(), nil
+		return func() error { return nil }, nil
 	}
-	findings, err := m.Check(ctx)
+	unlock, err := durable.ShareFolder(m.dir)
 	if err != nil {
-		return nil, "", err
+		return nil, fmt.Errorf("%w, which updates it: run this again once that has ended", err)
 	}
-	if len(findings.Problems) > 0 {
-		return nil, "", fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
+	if now, err := Open(m.dir); err != nil || now.State != m.State {
+		return nil, errors.Join(cmp.Or(err, errUpdated), unlock())
 	}
-	return m, findings.Forms.Lost(m.Inventory.Keyring), nil
+	return unlock, nil
+}
+
+var errUpdated = errors.New("the backup has been updated since this began: run this again")
+
+// asJudged gives a backup's blobs while they are as the verdict found them. No lock holds still a folder that mirrors another.
+type asJudged struct {
+	*Manifest
+	verdict *Verdict
+}
+
+func (b asJudged) Get(ctx context.Context, blob store.Blob) ([]byte, error) {
+	if blob.Number == 0 && slices.Contains(b.verdict.lostBlobs, blob.Hash) {
+		return nil, store.ErrGivenUp
+	}
+	data, err := b.Manifest.Get(ctx, blob)
+	if deleted := store.Deleted(data); b.Locked == nil && blob.Number > 0 && !b.Inventory.Keyring.Disposal.Covers(deleted) && !b.verdict.Forms.Deleted().Covers(deleted) {
+		return nil, errUpdated
+	}
+	return data, err
+}
+
+// lockedAsJudged lets a store leave the segments in the bucket.
+type lockedAsJudged struct{ asJudged }
+
+func (b lockedAsJudged) FetchIndex(ctx context.Context, dir string, want archive.Inventory) error {
+	return b.Locked.FetchIndex(ctx, dir, want)
 }
 
 // CheckLast succeeds if the storage holds just what the backup does. Storage that has gone on from old disks may differ in both ways.

@@ -49,6 +49,8 @@ func (r Running) Contents(ctx context.Context) (c *store.Contents, err error) {
 }
 
 func (r Running) contentsOf(ctx context.Context, peer cluster.Peer) (*store.Contents, error) {
+	ctx, end := context.WithTimeout(ctx, 10*time.Minute) // for as many open requests as the scheduler takes
+	defer end()
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	committed, err := member.InventoryCall.Call(asking, r.credentials, peer, &builtin.None{})
@@ -78,8 +80,19 @@ func (r Running) Get(ctx context.Context, item store.Blob) ([]byte, error) {
 	} else if item.Number == 0 {
 		return r.client.Blob(ctx, item.Hash)
 	}
+	// The client goes on asking for a segment that no store has, as if one were about to.
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	overdue := time.AfterFunc(time.Second, func() {
+		if lost := r.client.LostBody(ctx, item.Number); lost != nil {
+			end(lost)
+		}
+	})
+	defer overdue.Stop()
 	data, err := r.client.EncodedSegment(ctx, item.Number)
-	if errors.Is(err, store.ErrColdLost) {
+	if lost, isLost := errors.AsType[*store.LostBody](context.Cause(ctx)); isLost && err != nil {
+		return nil, lost
+	} else if errors.Is(err, store.ErrColdLost) {
 		if remains, unread := r.client.Remains(ctx, item.Number); unread == nil {
 			return nil, remains.Lost(err)
 		}

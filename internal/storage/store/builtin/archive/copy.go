@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,7 +49,7 @@ type Copy struct {
 	// Forms are those of the segments that Extend has left in the folder.
 	Forms fsck.Forms
 
-	// Lost are the models' blobs that Extend has found the source to lack.
+	// Lost are the models' blobs and the jobs' pieces that Extend has found the source to lack.
 	Lost []store.Digest
 
 	// Extend has read the segments up to whole, and judged them by a disposal.
@@ -64,22 +65,22 @@ func (c *Copy) Extend(ctx context.Context, want Inventory) error {
 		return cmp.Or(err, ErrOtherHistory)
 	}
 	// The pieces come first, since a running cluster deletes a job's soon after its lines are decided, and a model's when it is retired.
-	for _, hash := range want.Pieces {
-		if err := copyBlob(ctx, f.piece(hash), hash, from); err != nil {
-			return fmt.Errorf("%w: %w", ErrNoPiece, err)
-		}
-	}
 	var lacking error
-	for _, hash := range want.Blobs() {
-		err := copyBlob(ctx, f.blob(hash), hash, from)
-		if lacking = cmp.Or(lacking, err); errors.Is(err, ErrMissing) {
-			c.Lost = append(c.Lost, hash)
-		} else if err != nil {
-			break
+	for i, hash := range slices.Concat(want.Pieces, want.Blobs()) {
+		path, isPiece := f.blob(hash), i < len(want.Pieces)
+		if isPiece {
+			path = f.piece(hash)
+		}
+		switch err := copyBlob(ctx, path, hash, from); {
+		case err == nil, isPiece && errors.Is(err, store.ErrGivenUp):
+		case !errors.Is(err, ErrMissing):
+			return fmt.Errorf("%w: %w", ErrNoPiece, err)
+		case !isPiece || !slices.Contains(c.Lost, hash): // or else the piece was gone before this inventory named it, and the copy does without it
+			c.Lost, lacking = append(c.Lost, hash), cmp.Or(lacking, err)
 		}
 	}
 	if lacking != nil {
-		return fmt.Errorf("%w: model %w", ErrNoPiece, lacking)
+		return fmt.Errorf("%w: %w", ErrNoPiece, lacking)
 	}
 	if err := c.copyLog(ctx, want); err != nil {
 		return err
@@ -286,11 +287,14 @@ func (c *Copy) copyRemains(ctx context.Context, lost *store.LostBody, d store.Di
 }
 
 func copyBlob(ctx context.Context, path string, hash store.Digest, from Source) error {
-	if _, err := readExactly(path, Item{Hash: hash}); err == nil {
+	_, unread := readExactly(path, Item{Hash: hash})
+	if unread == nil {
 		return nil
 	}
 	data, err := from(ctx, Item{Hash: hash})
-	if err != nil {
+	if errors.Is(err, ErrMissing) && unreadable(unread) {
+		return fmt.Errorf("%s may be the last copy of a blob, and could not be read: try again, or move it aside", path)
+	} else if err != nil {
 		return fmt.Errorf("blob %x: %w", hash, err)
 	}
 	if sha256.Sum256(data) != hash {

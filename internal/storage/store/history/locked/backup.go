@@ -3,8 +3,10 @@ package locked
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
 // A Backup is what one manifest names. It is a store.Blobs.
@@ -23,7 +26,9 @@ type Backup struct {
 
 	reader
 	manifest
-	// The rest are what the manifest's files have.
+	// damagedHeir is the date of a damaged manifest that may have a later ledger, or zero.
+	damagedHeir time.Time
+	// The rest are what the manifest's files have. The value of a file that is gone is empty.
 	snapshot    []byte
 	firstTokens map[string]string
 	hundreds    []hundred
@@ -33,64 +38,92 @@ type Backup struct {
 	segments archive.Source
 }
 
-// Open reads the newest backup at a URL. Unless asOf is zero, it passes over all that was written later.
+// Open reads the latest backup at a URL. Unless asOf is zero, it passes over all that was written later. Only Check says whether it is whole.
 func Open(ctx context.Context, url string, asOf time.Time) (*Backup, error) {
-	b, l, err := open(ctx, url)
+	l, err := open(ctx, url)
 	if err != nil {
 		return nil, err
 	}
-	m, err := l.choose(ctx, asOf)
+	chosen, err := l.choose(ctx, asOf)
 	if err != nil {
 		return nil, err
 	}
-	b.Meddled = l.meddled
-	return b, b.load(ctx, m)
+	return l.load(ctx, chosen)
 }
 
-// open returns an empty backup.
-func open(ctx context.Context, url string) (*Backup, *listing, error) {
+func open(ctx context.Context, url string) (*listing, error) {
 	objects, err := cold.OpenBackup(url)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := objects.Check(ctx); err != nil {
-		return nil, nil, unavailableIfOutage(err)
+		return nil, unavailableIfOutage(err)
 	}
-	b := &Backup{reader: reader{url, objects}, blobs: map[store.Digest]ref{}}
+	return reader{url, objects, new(tagSet)}.list(ctx)
+}
+
+// load returns an empty backup if it is given nil.
+func (l *listing) load(ctx context.Context, c *candidate) (*Backup, error) {
+	b := &Backup{Meddled: l.meddled, reader: l.reader, blobs: map[store.Digest]ref{}}
 	b.segments = archive.StubSource(func(ctx context.Context, number uint64) ([]archive.Stub, error) {
 		if hundredOf(number) >= len(b.hundreds) {
 			return nil, nil
 		}
 		return b.stubs(ctx, b.hundreds[hundredOf(number)])
 	})
-	l, err := list(ctx, objects)
-	return b, l, err
+	if c == nil {
+		return b, nil
+	}
+	if b.manifest = *c.manifest; b.Format < 1 || b.Format > format {
+		return nil, fmt.Errorf("the bucket has a backup of format %d, and this program reads none after %d", b.Format, format)
+	}
+	for _, other := range l.candidates {
+		if errors.Is(other.failure, bucket.ErrDamaged) && other.by == c.by && other.serial > c.serial && !other.Written.Before(c.Written) {
+			b.damagedHeir = other.Written
+		}
+	}
+	return b, b.readFiles(ctx)
 }
 
-func (b *Backup) load(ctx context.Context, m *manifest) error {
-	if b.manifest = *m; m.Format != format {
-		return fmt.Errorf("the bucket has a backup of format %d, and this program reads only format %d", m.Format, format)
-	}
+// readFiles does without any that are gone, since a Writer can make them again, and a restore may not need them.
+func (b *Backup) readFiles(ctx context.Context) error {
 	var blobs []ref
-	pages := make([][]hundred, len(m.Pages))
 	var snapshot bytes.Buffer
-	err := together(ctx,
-		func(ctx context.Context) error { return b.copyFile(ctx, &snapshot, m.State) },
-		func(ctx context.Context) error { return b.decode(ctx, m.Blobs, &blobs) },
-		func(ctx context.Context) error { return b.decode(ctx, m.Index, &b.index) },
-		func(ctx context.Context) error { return b.decode(ctx, m.FirstTokens, &b.firstTokens) },
-		func(ctx context.Context) error {
-			return inParallel(ctx, len(pages), atOnce, func(ctx context.Context, i int) error { return b.decode(ctx, m.Pages[i:i+1], &pages[i]) })
-		})
+	pages := make([][]hundred, len(b.Pages))
+	reads := []func(context.Context) error{
+		func(ctx context.Context) error { return b.copyFile(ctx, &snapshot, b.State) },
+		func(ctx context.Context) error { return b.decode(ctx, b.Blobs, &blobs) },
+		func(ctx context.Context) error { return b.decode(ctx, b.Index, &b.index) },
+		func(ctx context.Context) error { return b.decode(ctx, b.FirstTokens, &b.firstTokens) },
+	}
+	for i := range pages {
+		reads = append(reads, func(ctx context.Context) error { return b.decode(ctx, b.Pages[i:i+1], &pages[i]) })
+	}
+	err := inParallel(ctx, len(reads), atOnce, func(ctx context.Context, i int) error { return unlessGone(reads[i](ctx)) })
 	for _, blob := range blobs {
 		b.blobs[blob.Hash] = blob
 	}
-	b.snapshot, b.hundreds = snapshot.Bytes(), slices.Concat(pages...)
+	for i, page := range pages {
+		for b.hundreds = append(b.hundreds, page...); i+1 < len(pages) && len(b.hundreds) < (i+1)*pageHundreds; {
+			b.hundreds = append(b.hundreds, hundred{Last: store.Head{Number: uint64(len(b.hundreds)+1)*cold.Hundred - 1}}) // of a page that is gone
+		}
+	}
+	b.snapshot = snapshot.Bytes()
+	return err
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, errGone) {
+		return nil
+	}
 	return err
 }
 
 // Contents reads the backup's ledger. The open requests have their inputs only if those are asked for.
 func (b *Backup) Contents(inputs bool) (*store.Contents, error) {
+	if b.gone.hasAny(b.State...) {
+		return nil, fmt.Errorf("%w its ledger of %s: update the backup, or name an earlier time with --as-of", errGone, stamp(b.Taken))
+	}
 	c, err := state.ReadContents(bytes.NewReader(b.snapshot), inputs)
 	if err != nil {
 		return nil, err
@@ -144,12 +177,12 @@ func leadingTo(url string, stubs []archive.Stub) []archive.Stub {
 }
 
 // FetchIndex writes the stubs and the index into an archive's folder, and leaves the segments in the bucket.
-// The index may lack the last segments, which the store enters as it starts.
+// The index may lack the last segments, which the store enters as it starts. If a part of it is gone, the store enters them all.
 func (b *Backup) FetchIndex(ctx context.Context, dir string, want archive.Inventory) error {
 	to, tables := archive.Restorer{Dir: dir}, len(b.index.Files)
 	err := inParallel(ctx, tables+len(b.hundreds), atOnce, func(ctx context.Context, i int) error {
 		if i < tables {
-			return b.download(ctx, to.Index(), b.index.Files[i])
+			return unlessGone(b.download(ctx, to.Index(), b.index.Files[i]))
 		}
 		stubs, err := b.stubs(ctx, b.hundreds[i-tables])
 		if err != nil {
@@ -157,6 +190,9 @@ func (b *Backup) FetchIndex(ctx context.Context, dir string, want archive.Invent
 		}
 		return to.PutStubs(stubs)
 	})
+	if err == nil && b.gone.hasAny(b.index.parts()...) {
+		err = os.RemoveAll(to.Index())
+	}
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,13 @@ type index struct {
 	Files       []indexFile
 }
 
+func (x index) parts() (all []ref) {
+	for _, f := range x.Files {
+		all = append(all, f.Parts...)
+	}
+	return all
+}
+
 type indexFile struct {
 	Name  string
 	Parts file

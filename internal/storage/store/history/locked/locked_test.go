@@ -35,12 +35,13 @@ type rig struct {
 	bucket *servers.Locked
 	folder string
 	// tier is the cold tier of the archives that are restored, and may be nil.
-	tier     *cold.Tier
-	lock     time.Duration
-	key      byte
-	contents store.Contents
-	segments [][]byte
-	blobs    map[store.Digest][]byte
+	tier        *cold.Tier
+	lock        time.Duration
+	key         byte
+	earlierKeys []ed25519.PrivateKey
+	contents    store.Contents
+	segments    [][]byte
+	blobs       map[store.Digest][]byte
 	// give may change what the cluster gives of a segment.
 	give    func(number uint64, data []byte) ([]byte, error)
 	fetched atomic.Int64
@@ -104,14 +105,18 @@ func (r *rig) Get(_ context.Context, blob store.Blob) ([]byte, error) {
 func (r *rig) url() string { return r.bucket.Folder(r.folder) }
 
 func (r *rig) writer() (*locked.Writer, error) {
-	return locked.NewWriter(r.Context(), r.url(), locked.Options{Lock: r.lock, Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{r.key}, 32)), Cache: r.TempDir()})
+	return locked.NewWriter(r.Context(), r.url(), locked.Options{Lock: r.lock, Key: keyFrom(r.key), EarlierKeys: r.earlierKeys, Cache: r.TempDir()})
+}
+
+func keyFrom(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
 }
 
 // try does what one run of the command does.
 func (r *rig) try() (u history.Update, _ error) {
 	w, err := r.writer()
-	for more := err == nil; more; more = err == nil && (u.Unfinished || u.ChoresLeft) {
-		u, err = history.UpdateBucket(r.Context(), w, r)
+	if err == nil {
+		u, err = history.CompleteBucket(r.Context(), w, r, history.Scope{}, func(history.Update) {})
 	}
 	if err == nil {
 		_, err = w.Sweep(r.Context(), u.Report)
@@ -214,6 +219,10 @@ func TestALockedBackup(t *testing.T) {
 		})
 	}
 	run("saves its progress", savesItsProgress)
+	run("finds a loss beyond its sample", findsALossBeyondItsSample)
+	for name, test := range faultTests {
+		run(name, func(r *rig) { r.Parallel(); test(r) })
+	}
 	for name, test := range map[string]func(*rig){
 		"fetches only what is new":        fetchesOnlyWhatIsNew,
 		"outlasts the keys of its bucket": outlastsAnIntruderInTheBucket,

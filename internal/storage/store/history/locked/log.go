@@ -60,7 +60,7 @@ func (w *Writer) hundredsWhere(f func(hundred) bool) (indexes []int) {
 // reviseDue takes first the locks that end soonest.
 func (w *Writer) reviseDue(ctx context.Context, from store.Blobs, deadline time.Time) (left bool, _ error) {
 	due := w.hundredsWhere(func(h hundred) bool {
-		return w.locker.isDue(h.Stubs) || h.Erasures != len(w.Held.Keyring.Disposal.Erased)
+		return w.locker.isDue(h.Stubs) || !h.Tagged || h.Erasures != len(w.Held.Keyring.Disposal.Erased)
 	})
 	slices.SortStableFunc(due, func(a, b int) int { return cmp.Compare(w.hundreds[a].Stubs.Until, w.hundreds[b].Stubs.Until) })
 	var failure error
@@ -95,11 +95,14 @@ type revised struct {
 }
 
 func (w *Writer) set(i int, r revised) error {
-	if i > 0 && r.parent != w.hundreds[i-1].Last.Hash {
+	if i > 0 && w.hundreds[i-1].isKnown() && r.parent != w.hundreds[i-1].Last.Hash {
 		return fmt.Errorf("segment %d does not follow the backup's", i*cold.Hundred)
 	}
 	if w.changed[i/pageHundreds] = true; i == len(w.hundreds) {
 		w.hundreds = append(w.hundreds, hundred{})
+	}
+	if old := w.hundreds[i]; old.Last == r.Last && old.Entries < r.Entries && i <= hundredOf(w.index.Head.Number) {
+		w.index = index{} // a lost segment has come back with more than its remains had
 	}
 	w.hundreds[i] = r.hundred
 	return nil
@@ -137,16 +140,20 @@ func (w *Writer) revise(ctx context.Context, from store.Blobs, i int, last uint6
 	packsUntil := old.Stubs.Until
 	if l.isDue(old.Stubs) { // only now, so that no lock of a pack with erased rows is renewed
 		if stubs, err = w.keepPacks(ctx, stubs, before); err == nil {
+			packer.SeekGivenUp = true
 			err = update(false)
 		}
 		if packsUntil = l.given.Unix(); err != nil {
 			return none, err
 		}
 	}
-	if old.Last.Number > 0 && stubs[old.Last.Number-stubs[0].Number].Head() != old.Last {
+	if old.isKnown() && stubs[old.Last.Number-stubs[0].Number].Head() != old.Last {
 		return none, archive.ErrOtherHistory
 	}
-	h := hundred{Last: stubs[len(stubs)-1].Head(), Erasures: len(ring.Disposal.Erased), Lacks: packer.Lacks(stubs)}
+	h := hundred{Last: stubs[len(stubs)-1].Head(), Erasures: len(ring.Disposal.Erased), Lacks: packer.Lacks(stubs), Tagged: true}
+	for _, s := range packsOf(stubs) {
+		h.Packs = append(h.Packs, packTag(s))
+	}
 	if h.Entries, h.Oldest, err = archive.Summarize(stubs); err == nil {
 		h.Stubs, err = l.put(ctx, codec.Marshal(leadingTo("", stubs)), old.Stubs)
 	}
@@ -156,19 +163,25 @@ func (w *Writer) revise(ctx context.Context, from store.Blobs, i int, last uint6
 	return revised{h, stubs[0].Parent}, nil
 }
 
+// packsOf returns the first stub of each pack.
+func packsOf(stubs []archive.Stub) []archive.Stub {
+	return slices.DeleteFunc(slices.Clone(stubs), func(s archive.Stub) bool { return s.Backup == nil || s.Number != s.Pack.First })
+}
+
+func packTag(s archive.Stub) tag { return tagOf(s.Pack.String(), s.Backup.Version) }
+
 // keepPacks renews the locks of the packs that some stubs have in common with the earlier ones. It leaves out the stubs of any pack that is gone.
 func (w *Writer) keepPacks(ctx context.Context, stubs, earlier []archive.Stub) ([]archive.Stub, error) {
-	var packs []archive.Stub // the first stub of each
-	for _, s := range stubs {
-		isOld := func(e archive.Stub) bool { return e.Backup != nil && *e.Backup == *s.Backup && e.Pack == s.Pack }
-		if s.Backup != nil && s.Number == s.Pack.First && slices.ContainsFunc(earlier, isOld) {
-			packs = append(packs, s)
-		}
-	}
+	packs := slices.DeleteFunc(packsOf(stubs), func(s archive.Stub) bool {
+		return !slices.ContainsFunc(earlier, func(e archive.Stub) bool { return e.Backup != nil && *e.Backup == *s.Backup && e.Pack == s.Pack })
+	})
 	gone := make([]cold.Pack, len(packs))
 	err := inParallel(ctx, len(packs), atOnce, func(ctx context.Context, i int) error {
 		name := packs[i].Pack.String()
-		err := verdict(name, w.objects.Lock(ctx, name, packs[i].Backup.Version, w.locker.given))
+		err := errGone
+		if !w.gone.has(packTag(packs[i])) {
+			err = verdict(name, w.objects.Lock(ctx, name, packs[i].Backup.Version, w.locker.given))
+		}
 		if errors.Is(err, errGone) {
 			gone[i], err = packs[i].Pack, nil
 		}

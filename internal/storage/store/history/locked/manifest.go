@@ -12,8 +12,10 @@
 //
 //  1. No version is ever changed, so an update that is interrupted leaves every earlier manifest whole.
 //  2. All that a manifest names is locked for as long as the manifest is, unless the Writer has fallen behind with its renewals.
-//  3. A manifest is chosen by the bucket's own dates and by its signer, and never by what it says of itself (choose.go).
-//  4. A Writer deletes only versions whose locks have ended, and only while all that it names is still locked.
+//  3. A signer is chosen by the bucket's own dates, and never by what a manifest says of itself (choose.go). Of that signer's
+//     manifests, the one with the latest ledger counts (latest.go).
+//  4. A Writer deletes only versions whose locks have ended, and only while all that it names is still locked, and is the latest.
+//  5. A Writer copies again from the cluster whatever a check has found lost (check.go, mend.go).
 //
 // It imports packages store, archive, cold, state, checksummed and bucket.
 package locked
@@ -32,7 +34,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
-const format = 1
+// format is 2 since a manifest has its ledger's position. Format 1 is read too.
+const format = 2
 
 // A manifest is one state of a backup.
 type manifest struct {
@@ -43,6 +46,9 @@ type manifest struct {
 
 	Cluster     string
 	Incarnation store.Incarnation
+	Ledger      position
+	// Endorsements are by the keys that the Writer signed with before its present one.
+	Endorsements []endorsement `cbor:",omitempty"`
 	// Taken is a time before which all that was acknowledged is in the backup.
 	Taken time.Time
 
@@ -71,7 +77,13 @@ type hundred struct {
 	Erasures int
 	// Lacks says what the segments lack that the keyring can read, if anything.
 	Lacks string `cbor:",omitempty"`
+	// Packs has the tag of each pack, so that a listing shows whether all are there. Format 1 lacks it, and so is not Tagged.
+	Packs  []tag `cbor:",omitempty"`
+	Tagged bool  `cbor:",omitempty"`
 }
+
+// isKnown is false for a hundred whose page is gone, until it has been copied again.
+func (h hundred) isKnown() bool { return h.Last.Hash != store.Digest{} }
 
 // pageHundreds keeps both a manifest and the page that each update writes small, with ten million hundreds.
 const pageHundreds = 1000
@@ -87,8 +99,9 @@ type signed struct {
 }
 
 const (
-	manifestFolder = "manifests/"
-	signingContext = "sliceproof backup manifest\n"
+	manifestFolder   = "manifests/"
+	signingContext   = "sliceproof backup manifest\n"
+	endorsingContext = "sliceproof backup key\n"
 )
 
 // A signer is the beginning of a public key's hash.
@@ -97,6 +110,27 @@ type signer [16]byte
 func signerOf(key ed25519.PublicKey) signer {
 	sum := sha256.Sum256(key)
 	return signer(sum[:len(signer{})])
+}
+
+// An endorsement is a key's word that a signer takes its place. It counts only in that signer's own manifests, or else
+// an intruder could endorse the true signer, and pass for its earlier key.
+type endorsement struct {
+	Key       ed25519.PublicKey
+	Signature []byte
+}
+
+func endorse(key ed25519.PrivateKey, heir signer) endorsement {
+	return endorsement{key.Public().(ed25519.PublicKey), ed25519.Sign(key, append([]byte(endorsingContext), heir[:]...))}
+}
+
+// endorsers passes over the endorsements that do not hold.
+func endorsers(heir signer, all []endorsement) (signers []signer) {
+	for _, e := range all {
+		if len(e.Key) == ed25519.PublicKeySize && ed25519.Verify(e.Key, append([]byte(endorsingContext), heir[:]...), e.Signature) {
+			signers = append(signers, signerOf(e.Key))
+		}
+	}
+	return signers
 }
 
 // manifestName covers all of the object, so nobody can guess a name in advance, or put other bytes under it.
@@ -124,13 +158,13 @@ var errNoManifest = errors.New("it is not the manifest that its name says")
 
 func readManifest(ctx context.Context, b *bucket.Bucket, v bucket.Version) (*manifest, error) {
 	object, sum, err := b.GetVersion(ctx, v.Name, v.ID)
-	if errors.Is(err, bucket.ErrNoAnswer) {
-		return nil, store.Unavailable(err)
+	if err != nil {
+		return nil, err
 	}
 	var s signed
 	var m manifest
 	switch {
-	case err != nil, codec.Unmarshal(object, &s) != nil, len(s.Signer) != ed25519.PublicKeySize:
+	case codec.Unmarshal(object, &s) != nil, len(s.Signer) != ed25519.PublicKeySize:
 	case !ed25519.Verify(s.Signer, append([]byte(signingContext), s.Manifest...), s.Signature):
 	case codec.Unmarshal(s.Manifest, &m) == nil && manifestName(m.Serial, signerOf(s.Signer), sum) == v.Name:
 		return &m, nil

@@ -7,9 +7,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +34,30 @@ type ref struct {
 const objectFolder = "objects/"
 
 func (r ref) name() string { return fmt.Sprintf("%s%x", objectFolder, r.Hash) }
+
+// A tag stands for one version of an object.
+type tag uint64
+
+func tagOf(name, version string) tag {
+	sum := sha256.Sum256([]byte(name + "\x00" + version))
+	return tag(binary.BigEndian.Uint64(sum[:]))
+}
+
+func (r ref) tag() tag { return tagOf(r.name(), r.Version) }
+
+// A tagSet is safe for concurrent use.
+type tagSet struct{ tags sync.Map }
+
+func (s *tagSet) add(t tag) { s.tags.Store(t, nil) }
+
+func (s *tagSet) has(t tag) bool {
+	_, has := s.tags.Load(t)
+	return has
+}
+
+func (s *tagSet) hasAny(objects ...ref) bool {
+	return slices.ContainsFunc(objects, func(object ref) bool { return s.has(object.tag()) })
+}
 
 // A file is some bytes of any length, in parts of at most partBytes.
 type file []ref
@@ -79,6 +106,8 @@ func unavailableIfOutage(err error) error {
 type reader struct {
 	url     string
 	objects *bucket.Bucket
+	// gone has the versions that have been found missing or damaged.
+	gone *tagSet
 }
 
 func (r reader) get(ctx context.Context, object ref) ([]byte, error) {
@@ -86,7 +115,10 @@ func (r reader) get(ctx context.Context, object ref) ([]byte, error) {
 	if err == nil && sum != object.Hash {
 		err = bucket.ErrDamaged
 	}
-	return data, verdict(object.name(), err)
+	if err = verdict(object.name(), err); errors.Is(err, errGone) {
+		r.gone.add(object.tag())
+	}
+	return data, err
 }
 
 func (r reader) copyFile(ctx context.Context, to io.Writer, f file) error {
@@ -130,7 +162,9 @@ func (l locker) isDue(object ref) bool { return object.Until < l.needed.Unix() }
 
 // keep returns the object with its lock renewed, if that was due.
 func (l locker) keep(ctx context.Context, object ref) (ref, error) {
-	if !l.isDue(object) {
+	if l.gone.hasAny(object) {
+		return object, verdict(object.name(), store.ErrNotFound)
+	} else if !l.isDue(object) {
 		return object, nil
 	}
 	object.Until = l.given.Unix()

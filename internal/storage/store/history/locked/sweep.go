@@ -4,47 +4,83 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
+// MaySweep reports whether the update has left a backup that is finished, and all locked.
+func (r Report) MaySweep() bool { return !r.Unfinished && r.LockedUntil.After(r.Written) }
+
 // Sweep deletes the versions whose locks had ended by the time of a Commit, and returns how many. That is how an erasure or an expiry
-// reaches the bucket at last. It does nothing unless all that the Commit named was still locked, and so it deletes none of that.
+// reaches the bucket at last. It does nothing unless the Commit MaySweep, and so it deletes none of what that named.
+// It goes on past a version that it can't delete, and returns the first such failure.
 //
 // A lifecycle rule could do this too, but would go on after the Writer had stopped, and delete the last backup.
-func (w *Writer) Sweep(ctx context.Context, last Report) (deleted int, _ error) {
-	if last.Unfinished || !last.LockedUntil.After(last.Written) {
+func (w *Writer) Sweep(ctx context.Context, last Report) (deleted int, failure error) {
+	if !last.MaySweep() {
 		return 0, nil
 	}
-	var count atomic.Int64
-	group, sweeping := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for _, folder := range []string{manifestFolder, objectFolder, cold.PackFolder} { // the manifests first, so that none is left without its objects
-		for v, err := range w.objects.Versions(sweeping, folder) {
-			if err != nil {
-				return int(count.Load()), cmp.Or(group.Wait(), err)
-			}
-			if v.IsMarker || v.Written.Add(w.Lock).After(last.Written) {
-				continue
-			}
-			group.Go(func() error {
-				until, err := w.objects.LockedUntil(sweeping, v.Name, v.ID)
-				if err == nil && !until.IsZero() && until.Before(last.Written) { // what never had a lock is not a Writer's
-					if err = w.objects.DeleteVersion(sweeping, v.Name, v.ID); err == nil {
-						count.Add(1)
-					}
-				}
-				if errors.Is(err, store.ErrNotFound) {
-					return nil
-				}
-				return err
-			})
+	if err := w.checkNoneIsFuller(ctx, last); err != nil {
+		return 0, err
+	}
+	var mu sync.Mutex
+	note := func(done bool, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if failure = cmp.Or(failure, err); done {
+			deleted++
 		}
 	}
-	err := group.Wait()
-	return int(count.Load()), err
+	for _, folder := range []string{manifestFolder, objectFolder, cold.PackFolder} { // the manifests first, so that none is left without its objects
+		var group errgroup.Group
+		group.SetLimit(atOnce)
+		for v, err := range w.objects.Versions(ctx, folder) {
+			if err != nil {
+				note(false, err)
+			} else if !v.IsMarker && !v.Written.Add(w.Lock).After(last.Written) {
+				group.Go(func() error { note(w.deleteIfFree(ctx, v, last)); return nil })
+			}
+		}
+		group.Wait()
+	}
+	return deleted, failure
+}
+
+func (w *Writer) deleteIfFree(ctx context.Context, v bucket.Version, last Report) (deleted bool, err error) {
+	free, err := w.isFree(ctx, v, last)
+	if free {
+		err = w.objects.DeleteVersion(ctx, v.Name, v.ID)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return free && err == nil, err
+}
+
+// isFree reports whether a version's lock had ended by the time of a Commit. What never had a lock is not a Writer's.
+func (w *Writer) isFree(ctx context.Context, v bucket.Version, last Report) (bool, error) {
+	until, err := w.objects.LockedUntil(ctx, v.Name, v.ID)
+	return err == nil && !until.IsZero() && until.Before(last.Written), err
+}
+
+// checkNoneIsFuller is for a Writer that read its ledger, and then stalled for longer than the lock of another run's later backup.
+func (w *Writer) checkNoneIsFuller(ctx context.Context, last Report) error {
+	l, err := w.list(ctx)
+	if err != nil {
+		return err
+	}
+	latest, err := l.latest(ctx, w.isOwn, isFinished)
+	if latest == nil || latest.manifest.Ledger.compare(last.ledger) <= 0 {
+		return err
+	}
+	free, err := w.isFree(ctx, latest.Version, last)
+	if free {
+		return errors.New("another run has written a later backup, whose lock has ended")
+	}
+	return err
 }

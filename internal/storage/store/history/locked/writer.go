@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -24,21 +25,33 @@ import (
 type Options struct {
 	// Lock is how long each manifest, and all that it names, can't be deleted.
 	Lock time.Duration
-	// Key signs the manifests.
-	Key ed25519.PrivateKey
+	// Key signs the manifests. EarlierKeys may have signed some, and endorse it.
+	Key         ed25519.PrivateKey
+	EarlierKeys []ed25519.PrivateKey
 	// Cache is a folder for the index, which is downloaded again if that is lost.
 	Cache string
 }
 
 // A Writer brings a backup up to date: Copy takes a ledger and its blobs, and Commit writes their manifest.
-// It keeps what it has copied if either fails. Only Sweep may be called beside another method.
+// It keeps what it has copied if either fails. Only Sweep, Reopen and Heed may be called beside another method.
 type Writer struct {
 	*Backup
 	Options
 	// Held is the last ledger that Copy was given, or else the manifest's. It is nil for a new backup. The next ledger must include it.
 	Held *store.Contents
-	// Lost are the models' blobs that Copy has found the cluster to lack.
+	// Lost are the models' blobs and the jobs' pieces that Copy has found the cluster to lack.
 	Lost []store.Digest
+	// Foreign says that the Writer went on from the manifest of a key that it does not have.
+	Foreign bool
+
+	// signer is that of the Key, and earlier are those of its endorsements.
+	signer       signer
+	earlier      []signer
+	endorsements []endorsement
+	// rival is the ledger of the last backup that was heeded, which another run may have written.
+	rival *store.Contents
+	// heeded is what Heed was last given, until Prepare takes it.
+	heeded atomic.Pointer[Findings]
 
 	locker locker
 	// changed has the pages that differ from the manifest's.
@@ -47,38 +60,64 @@ type Writer struct {
 	expired time.Time
 }
 
-// NewWriter goes on from the last manifest that its key has signed. If there is none, it goes on from the one that Open would read.
+// NewWriter goes on from the latest manifest that its keys have signed. If there is none, it goes on from the one that Open would read.
 func NewWriter(ctx context.Context, url string, options Options) (*Writer, error) {
-	b, l, err := open(ctx, url)
+	l, err := open(ctx, url)
 	if err == nil {
-		err = cmp.Or(unavailableIfOutage(b.objects.CheckLocks(ctx)), durable.MakeDir(options.Cache))
+		err = cmp.Or(unavailableIfOutage(l.objects.CheckLocks(ctx)), durable.MakeDir(options.Cache))
 	}
 	if err != nil {
 		return nil, err
 	}
-	own := signerOf(options.Key.Public().(ed25519.PublicKey))
-	m, _, err := l.find(ctx, slices.Backward(l.candidates), func(c candidate) bool { return c.by == own }, always)
-	if m == nil && err == nil {
-		m, err = l.choose(ctx, time.Time{})
+	w := &Writer{Options: options, changed: map[int]bool{}, signer: signerOf(options.Key.Public().(ed25519.PublicKey))}
+	if err := w.findKeys(ctx, l); err != nil {
+		return nil, err
 	}
-	w := &Writer{Backup: b, Options: options, changed: map[int]bool{}}
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return w, nil
-	case errors.Is(err, errTwoSigners):
+	from, err := l.latest(ctx, w.isOwn, always)
+	if from == nil && err == nil {
+		from, err = l.choose(ctx, time.Time{})
+	}
+	if errors.Is(err, errTwoSigners) {
 		return nil, fmt.Errorf("%w, and none of this folder's: write the backup to a new folder in the bucket", errTwoSigners)
-	case err == nil:
-		err = b.load(ctx, m)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	if err == nil {
-		w.Held, err = b.Contents(false)
-		b.snapshot = nil
+	if w.Backup, err = l.load(ctx, from); err != nil || from == nil {
+		return w, err
 	}
-	if errors.Is(err, errGone) {
-		err = fmt.Errorf("%w: write the backup to a new folder in the bucket", err)
+	if w.Held, err = w.Contents(false); errors.Is(err, errGone) { // the manifest shows this much
+		w.Held, err = &store.Contents{Cluster: w.Cluster, Promises: w.Ledger.Promises, Head: w.head()}, nil
 	}
-	b.Meddled = l.meddled
-	return w, err
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range l.candidates {
+		if c.manifest != nil && w.isOwn(c) {
+			w.Serial = max(w.Serial, c.serial)
+		}
+	}
+	w.snapshot, w.Foreign = nil, !w.isOwn(from)
+	w.mend(nil)
+	return w, nil
+}
+
+// findKeys gathers the endorsements of the Writer's key: those that it has had, and any that its earlier keys can make.
+func (w *Writer) findKeys(ctx context.Context, l *listing) error {
+	last, err := l.find(ctx, slices.Backward(l.candidates), w.isOwn, always)
+	if last != nil {
+		w.endorsements = last.manifest.Endorsements
+	}
+	w.earlier = endorsers(w.signer, w.endorsements)
+	for _, key := range w.EarlierKeys {
+		if by := signerOf(key.Public().(ed25519.PublicKey)); by != w.signer && !slices.Contains(w.earlier, by) {
+			w.endorsements, w.earlier = append(w.endorsements, endorse(key, w.signer)), append(w.earlier, by)
+		}
+	}
+	return err
+}
+
+func (w *Writer) isOwn(c *candidate) bool {
+	return c.by == w.signer || slices.Contains(w.earlier, c.by)
 }
 
 // turn bounds the time that Copy spends on the log, and that Commit spends on its chores. So a long backup saves its progress, and an
@@ -103,7 +142,7 @@ func (w *Writer) Copy(ctx context.Context, c *store.Contents, from store.Blobs) 
 }
 
 // copyBlobs begins with the pieces, since a running cluster deletes a job's soon after its lines are decided. It goes on past
-// a blob that is gone, so that the next ledger has only new ones to copy.
+// a blob that is gone, so that the next ledger has only new ones to copy. It does without a piece that was gone before the ledger was read.
 func (w *Writer) copyBlobs(ctx context.Context, want archive.Inventory, from store.Blobs) error {
 	all := slices.Concat(want.Pieces, want.Blobs())
 	objects, gone := make([]ref, len(all)), make([]error, len(all))
@@ -112,7 +151,10 @@ func (w *Writer) copyBlobs(ctx context.Context, want archive.Inventory, from sto
 		if err == nil {
 			objects[i] = object
 		} else if errors.Is(err, archive.ErrNoPiece) && (store.IsLoss(err) || !errors.Is(err, store.ErrUnavailable)) {
-			gone[i], err = err, nil
+			if isLost := i < len(want.Pieces) && errors.Is(err, archive.ErrMissing) && slices.Contains(w.Lost, all[i]); !isLost {
+				gone[i] = err
+			}
+			return nil
 		}
 		return err
 	})
@@ -122,7 +164,7 @@ func (w *Writer) copyBlobs(ctx context.Context, want archive.Inventory, from sto
 	for i, hash := range all {
 		if objects[i].Version != "" {
 			w.blobs[hash] = objects[i]
-		} else if i >= len(want.Pieces) && errors.Is(gone[i], archive.ErrMissing) {
+		} else if errors.Is(gone[i], archive.ErrMissing) {
 			w.Lost = append(w.Lost, hash)
 		}
 	}
@@ -154,25 +196,40 @@ type Report struct {
 	ChoresLeft bool
 	// Written is the time of the update, and LockedUntil that until which all of the backup is locked. Both are by the bucket's clock.
 	Written, LockedUntil time.Time
-	// Trouble is why a chore has failed. The manifest is whole all the same.
+	// Trouble is why a chore has failed. The manifest has the ledger and all that is new all the same.
 	Trouble error
+
+	ledger position
 }
 
 // Commit follows a Copy that has succeeded. It does a turn of the chores, and then writes a manifest.
-func (w *Writer) Commit(ctx context.Context, from store.Blobs) (r Report, err error) {
+func (w *Writer) Commit(ctx context.Context, from store.Blobs) (Report, error) {
+	m, r, err := w.putFiles(ctx, from)
+	if err == nil {
+		err = w.putManifest(ctx, m)
+	}
+	if err == nil {
+		r.LockedUntil = w.lockedUntil()
+	}
+	return r, err
+}
+
+// putFiles returns the manifest that names them.
+func (w *Writer) putFiles(ctx context.Context, from store.Blobs) (m manifest, r Report, err error) {
 	c, l := w.Held, w.locker
-	r = Report{Head: w.head(), Unfinished: w.head() != c.Head, Written: l.now}
+	r = Report{Head: w.head(), Unfinished: w.head() != c.Head, Written: l.now, ledger: positionOf(c)}
 	deadline := time.Now().Add(turn)
 	revisionsLeft, unrevised := w.reviseDue(ctx, from, deadline)
 	indexingLeft, unindexed := w.updateIndex(ctx, from, deadline.Add(turn))
 	r.ChoresLeft, r.Trouble = revisionsLeft || indexingLeft, errors.Join(unrevised, unindexed)
 
-	m := manifest{Format: format, Serial: w.Serial + 1, Unfinished: r.Unfinished, Cluster: c.Cluster, Incarnation: c.Incarnation, Taken: c.Taken}
+	m = manifest{Format: format, Serial: w.Serial + 1, Unfinished: r.Unfinished, Cluster: c.Cluster, Incarnation: c.Incarnation, Taken: c.Taken}
+	m.Ledger, m.Endorsements = r.ledger, w.endorsements
 	var snapshot bytes.Buffer
 	if _, err := state.WriteContents(&snapshot, c); err != nil {
-		return r, err
+		return m, r, err
 	} else if _, err := state.ReadContents(bytes.NewReader(snapshot.Bytes()), false); err != nil { // since a restore has no other copy
-		return r, err
+		return m, r, err
 	}
 	blobs := slices.SortedFunc(maps.Values(w.blobs), func(a, b ref) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
 	err = together(ctx,
@@ -184,19 +241,19 @@ func (w *Writer) Commit(ctx context.Context, from store.Blobs) (r Report, err er
 			m.FirstTokens, err = l.encode(ctx, c.FirstTokens, w.FirstTokens)
 			return err
 		})
-	if err != nil {
-		return r, err
-	}
+	return m, r, err
+}
+
+func (w *Writer) putManifest(ctx context.Context, m manifest) error {
 	name, object := m.sign(w.Key)
-	if _, err := w.objects.PutLocked(ctx, name, object, l.needed); err != nil {
-		return r, store.Unavailable(err)
+	if _, err := w.objects.PutLocked(ctx, name, object, w.locker.needed); err != nil {
+		return store.Unavailable(err)
 	}
-	w.manifest, w.changed, w.Lost = m, map[int]bool{}, nil
-	for i := range c.Open { // which may take 1 GiB
-		c.Open[i].Codes = nil
+	w.manifest, w.changed, w.Lost, w.rival = m, map[int]bool{}, nil, nil
+	for i := range w.Held.Open { // which may take 1 GiB
+		w.Held.Open[i].Codes = nil
 	}
-	r.LockedUntil = w.lockedUntil()
-	return r, nil
+	return nil
 }
 
 func (w *Writer) putPages(ctx context.Context) ([]ref, error) {
@@ -204,7 +261,7 @@ func (w *Writer) putPages(ctx context.Context) ([]ref, error) {
 	refs := make([]ref, len(pages))
 	copy(refs, w.Pages)
 	return refs, inParallel(ctx, len(pages), atOnce, func(ctx context.Context, i int) (err error) {
-		if w.changed[i] || w.locker.isDue(refs[i]) {
+		if w.changed[i] || w.locker.isDue(refs[i]) || w.gone.hasAny(refs[i]) {
 			refs[i], err = w.locker.put(ctx, codec.Marshal(pages[i]), refs[i])
 		}
 		return err
@@ -217,10 +274,8 @@ func (w *Writer) lockedUntil() time.Time {
 	for _, h := range w.hundreds {
 		until = min(until, h.Stubs.Until)
 	}
-	for _, f := range w.index.Files {
-		for _, part := range f.Parts {
-			until = min(until, part.Until)
-		}
+	for _, part := range w.index.parts() {
+		until = min(until, part.Until)
 	}
 	return time.Unix(until, 0).UTC()
 }
