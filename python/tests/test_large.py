@@ -59,6 +59,13 @@ class TestLarge(unittest.TestCase):
         large.move(draft, self.folder / "m.onnx")
         session(self.folder / "m.onnx")
 
+    def test_another_models_data_is_refused(self) -> None:
+        for name in "m.onnx", "other.onnx":
+            large.save(model("(float[N, 8] x) => (float[N, 32] y) { y = MatMul(x, w) }", w=normal(8, 32)), self.folder / name)
+        (self.folder / "other.onnx.data").replace(self.folder / "m.onnx.data")
+        with self.assertRaisesRegex(sliceproof.Refused, "is another model's"):
+            sliceproof.inspect(self.folder / "m.onnx")
+
     def test_a_renamed_model_keeps_its_data(self) -> None:
         def saved(path: Path) -> Path:
             large.save(model("(float[N, 8] x) => (float[N, 32] y) { y = MatMul(x, w) }", w=normal(8, 32)), path)

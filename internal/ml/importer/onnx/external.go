@@ -3,6 +3,8 @@ package onnx
 // This file is ONNX's external data. Only the commands open a path that a model names, and only a plain file in the model's own folder.
 
 import (
+	"crypto/sha1"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -20,16 +22,17 @@ import (
 type Opened struct {
 	// File is the model's own file or, if that keeps tensors in others, the same model with those inside.
 	File
-	files map[string]*os.File // by their names in the model, whose own is ""
+	files     map[string]*os.File // by their names in the model, whose own is ""
+	checksums map[string]string   // of those files for which the model gives one
 }
 
-// Open reads only a model's outline. The caller must close the result.
+// Open reads only a model's outline, and any file of data for which that has a checksum. The caller must close the result.
 func Open(path string) (_ *Opened, err error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	o := &Opened{files: map[string]*os.File{"": f}}
+	o := &Opened{files: map[string]*os.File{"": f}, checksums: map[string]string{}}
 	defer func() {
 		if err != nil {
 			o.Close()
@@ -131,7 +134,7 @@ func (o *Opened) external(t *pb.TensorProto, hasDataApart bool, folder *os.Root)
 	} else if hasDataApart || len(t.RawData) > 0 || listed(t) > 0 {
 		return nil, errors.New("has data both in the model's file and in another")
 	}
-	name, offset, err := locate(t.ExternalData, size)
+	name, offset, checksum, err := locate(t.ExternalData, size)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +154,22 @@ func (o *Opened) external(t *pb.TensorProto, hasDataApart bool, folder *os.Root)
 		}
 		o.files[name] = f
 	}
+	if checksum != "" && o.checksums[name] == "" {
+		if o.checksums[name], err = checksumOf(io.NewSectionReader(o.files[name], 0, info.Size())); err != nil {
+			return nil, fmt.Errorf("can't be read: %w", err)
+		}
+	}
+	if checksum != "" && !strings.EqualFold(checksum, o.checksums[name]) {
+		return nil, fmt.Errorf("is stored in %.80q, which has another checksum than the model says: it is damaged, or is another model's", name)
+	}
 	return io.NewSectionReader(o.files[name], offset, size), nil
+}
+
+// checksumOf returns ONNX's checksum of a file of data, which is its SHA-1. That finds a mix-up, and the commitment finds a forgery.
+func checksumOf(data File) (string, error) {
+	hash := sha1.New()
+	_, err := io.Copy(hash, io.NewSectionReader(data, 0, data.Size()))
+	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
 // pageSize aligns the tensors of a file of data, so that a runtime can map them.
@@ -184,19 +202,27 @@ func separate(file File, name string) (model, data File, _ error) {
 			parts, offset = append(parts, own, FileOf(make([]byte, gap))), offset+own.Size()+gap
 		}
 	}
+	data = Concat(parts...)
+	checksum, err := checksumOf(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	for t := range m.apart {
+		t.ExternalData = append(t.ExternalData, entry("checksum", checksum))
+	}
 	clear(m.apart)
 	model, err = m.file()
-	return model, Concat(parts...), err
+	return model, data, err
 }
 
-// locate reads where so many bytes of external data are. Like ONNX Runtime, it doesn't use the checksum.
-func locate(entries []*pb.StringStringEntryProto, size int64) (name string, offset int64, err error) {
+// locate reads where so many bytes of external data are. The checksum of their file may be empty.
+func locate(entries []*pb.StringStringEntryProto, size int64) (name string, offset int64, checksum string, err error) {
 	fields := map[string]string{"offset": "0", "length": strconv.FormatInt(size, 10)}
 	keys := []string{"location", "offset", "length", "checksum"}
 	for _, entry := range entries {
 		i := slices.Index(keys, entry.GetKey())
 		if i < 0 {
-			return "", 0, fmt.Errorf("has external data with the unknown or repeated key %.40q", entry.GetKey())
+			return "", 0, "", fmt.Errorf("has external data with the unknown or repeated key %.40q", entry.GetKey())
 		}
 		fields[entry.GetKey()], keys = entry.GetValue(), slices.Delete(keys, i, i+1)
 	}
@@ -204,9 +230,9 @@ func locate(entries []*pb.StringStringEntryProto, size int64) (name string, offs
 	start, err := strconv.ParseUint(fields["offset"], 10, 63)
 	switch {
 	case !filepath.IsLocal(name) || strings.ContainsAny(name, `/\`):
-		return "", 0, fmt.Errorf("is stored in %.80q, which is not in the model's folder", name)
+		return "", 0, "", fmt.Errorf("is stored in %.80q, which is not in the model's folder", name)
 	case err != nil || fields["length"] != strconv.FormatInt(size, 10):
-		return "", 0, errors.New("has external data whose offset or length doesn't fit its shape")
+		return "", 0, "", errors.New("has external data whose offset or length doesn't fit its shape")
 	}
-	return name, int64(start), nil
+	return name, int64(start), fields["checksum"], nil
 }

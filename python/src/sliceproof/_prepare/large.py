@@ -3,6 +3,7 @@
 So whatever needs the bytes gets the model's outline, in which each large initializer only says where it is in a file of data.
 """
 
+import hashlib
 import math
 import os
 from collections.abc import Iterable, Iterator
@@ -71,12 +72,17 @@ def save(model: onnx.ModelProto, path: Path) -> None:
     data.unlink(missing_ok=True)
     if is_large(model):
         whole, model = model, _outline(model)
+        checksum = hashlib.sha1(usedforsecurity=False)  # by which the program knows another model's data
         with data.open("wb") as file:
             for t, raw in _apart(model, whole):
                 for key, value in (("location", data.name), ("offset", file.tell()), ("length", len(raw))):
                     t.external_data.add(key=key, value=str(value))
-                file.write(raw)
-                file.write(bytes(-len(raw) % _PAGE))
+                for part in raw, bytes(-len(raw) % _PAGE):
+                    file.write(part)
+                    checksum.update(part)
+        for t in model.graph.initializer:
+            if t.external_data:
+                t.external_data.add(key="checksum", value=checksum.hexdigest())
     path.write_bytes(model.SerializeToString())
 
 
