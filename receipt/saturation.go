@@ -22,6 +22,9 @@ type Saturation struct {
 // Activation stands for any value inside the model. Only a result can say that one has saturated.
 var Activation = Saturation{Index: -1}
 
+// SomeInput stands for the values of a request that is known only to have been marked.
+var SomeInput = Saturation{Index: -2}
+
 // Saturated returns what the output codes of a result add to its request's list: Activation, or nothing.
 // An output that stands for an infinity counts as one.
 func (c *Card) Saturated(codes []byte) Saturations {
@@ -55,8 +58,11 @@ func (list Saturations) String() string {
 }
 
 func (s Saturation) describe() string {
-	if s == Activation {
+	switch s {
+	case Activation:
 		return "an activation"
+	case SomeInput:
+		return "an input"
 	}
 	var notes []string
 	if s.Column != "" {

@@ -38,9 +38,11 @@ type auditCmd struct {
 	Model  []receipt.Digest `required:"" placeholder:"COMMITMENT" help:"The approved versions, from your own records. A result of any other is a problem."`
 	Rows   string           `placeholder:"OUT.parquet" help:"Write each verified result as a row, for questions in SQL."`
 
-	Claims     []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
-	SaltKey    string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
-	tableFlags `group:"Folders of receipts"`
+	Claims  []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
+	SaltKey string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
+	// AllowUnchecked is as in audit.Options, which says why it is off.
+	AllowUnchecked bool `group:"Folders of receipts" help:"Pass a file of scores that may have lost its last rows, since an early release wrote it, or it was renamed."`
+	tableFlags     `group:"Folders of receipts"`
 
 	MasterKey string       `group:"Archives" type:"path" placeholder:"FILE" help:"The master key that the archive is under. The default is that of --dir."`
 	From      moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
@@ -112,7 +114,7 @@ var (
 )
 
 func (c *auditCmd) options() (audit.Options, error) {
-	options := audit.Options{Models: c.Model, Rows: c.Rows}
+	options := audit.Options{Models: c.Model, Rows: c.Rows, AllowUnchecked: c.AllowUnchecked}
 	isClaims := func(path string) bool { return resolve(path) == resolve(c.Rows) }
 	switch {
 	case c.Rows != "" && (filepath.Ext(c.Rows) != ".parquet" || slices.ContainsFunc(c.Claims, isClaims)):

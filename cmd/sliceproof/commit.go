@@ -37,6 +37,7 @@ type modelFile struct {
 
 	mayBePublished bool // by an earlier release, so that an auditor needs it even if it is unfit
 	earlier        bool // whether the file is to be read as release 0.2.0 did
+	refusesCodes   bool // since it is to read a table that may have categories' values
 }
 
 func (f modelFile) cuts() []int {
@@ -54,7 +55,13 @@ func (f modelFile) load(con *console) (*model.Model, error) {
 	}
 	defer file.Close()
 	m, err := importFile(file.File, f.earlier)
-	return m, f.check(con, m, err)
+	if err := f.check(con, m, err); err != nil || !f.refusesCodes {
+		return m, err
+	}
+	if err := takesCodes(file.File); err != nil {
+		return nil, fmt.Errorf("%s: %w. If the table has the codes of training, add --codes", f.File, err)
+	}
+	return m, nil
 }
 
 // largeModelMemory is the default GOMEMLIMIT of a command whose model is too large to hold. It also bounds the keys or proofs that are made at once.

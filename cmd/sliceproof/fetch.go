@@ -42,6 +42,9 @@ func (c *fetchCmd) Run(ctx context.Context, con *console) error {
 	if summary.Untied {
 		con.note("note: the job was not sent from %s, so only the operator says that these are all of its claims, and as they were sent", c.Out)
 	}
+	if summary.MarksUnknown {
+		con.note("note: %s does not say which inputs were marked, so any score may mean nothing: submit the same file again to find out", c.Out)
+	}
 	return reportSubmission(con, submitReport{Summary: summary})
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,8 +22,10 @@ func init() {
 
 type inputsCmd struct {
 	Commitments []receipt.Digest `arg:"" help:"The version. Any others must take the same inputs."`
-	// Out is for the Python package, and is that of the submit which follows.
-	Out string `hidden:""`
+	// Out and Each are for the Python package. Out is that of the submit which follows. Each gives every published version's inputs,
+	// whether or not they are alike.
+	Out  string `hidden:""`
+	Each bool   `hidden:""`
 	tenantFlags
 }
 
@@ -33,53 +34,86 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	versions, err := fetchVersions(ctx, config, c.Commitments, c.Out)
+	if c.Each {
+		cards, begun, err := fetchCards(ctx, config, c.Commitments, c.Out)
+		if err != nil {
+			return err
+		}
+		var each [][]describedInput
+		for _, card := range cards {
+			each = append(each, describeInputs(card.Inputs))
+		}
+		con.result(map[string]any{"each": each, "versions": commitmentsOf(cards), "begun": begun}, "")
+		return nil
+	}
+	cards, err := fetchAlike(ctx, config, c.Commitments, c.Out)
 	if err != nil {
 		return err
 	}
-	inputs := versions.card.Inputs
-	con.result(map[string]any{"inputs": describeInputs(inputs), "versions": versions.alike}, "%s", strings.Join(inputLines(inputs), "\n"))
+	inputs := cards[0].Inputs
+	con.result(map[string]any{"inputs": describeInputs(inputs), "versions": commitmentsOf(cards)}, "%s", strings.Join(inputLines(inputs), "\n"))
 	return nil
 }
 
-// tableVersions are the pinned versions to which a table may be sent. A request has its values in the order of one
-// card's columns, so a version that has them in another order would give it a wrong score.
-type tableVersions struct {
-	card  *receipt.Card    // that of the folder's reader, or else of the first version that has been published
-	alike []receipt.Digest // those that are known to take the same inputs, by the same names
-}
-
-func fetchVersions(ctx context.Context, config client.Config, pinned []receipt.Digest, out string) (v tableVersions, _ error) {
+// fetchCards returns the cards of the pinned versions that have been published, and first any by which the folder was read.
+// begun says that a run has used the folder. Such a run can't change its pins, from which its IDs may be derived.
+func fetchCards(ctx context.Context, config client.Config, pinned []receipt.Digest, out string) (cards []*receipt.Card, begun bool, _ error) {
 	network, err := client.New(config)
 	if err != nil {
-		return v, err
+		return nil, false, err
 	}
 	defer network.Close()
-	sorted := func(card *receipt.Card) []string { return slices.Sorted(slices.Values(inputLines(card.Inputs))) }
-	// A run that has begun can't change its pins, from which its IDs may be derived.
-	begun := out != "" && receiptdir.Begun(out)
-	if kept, alike := submit.Reader(out, pinned); kept != nil && begun {
-		v.card, v.alike = kept, slices.Insert(alike, 0, kept.Commitment())
-		pinned = slices.DeleteFunc(slices.Clone(pinned), func(d receipt.Digest) bool { return slices.Contains(v.alike, d) })
+	if begun = out != "" && receiptdir.Begun(out); begun {
+		cards = submit.Readers(out, pinned)
 	}
 	var unpublished error
 	for _, version := range pinned {
-		card, err := network.Card(ctx, version)
-		switch {
+		if slices.Contains(commitmentsOf(cards), version) {
+			continue
+		}
+		switch card, err := network.Card(ctx, version); {
 		case errors.Is(err, client.ErrNotFound):
 			unpublished = err
 		case err != nil:
-			return v, clientError(err)
-		case v.card == nil || slices.Equal(sorted(v.card), sorted(card)):
-			v.card, v.alike = cmp.Or(v.card, card), append(v.alike, version)
-		case !begun:
-			return v, fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", v.alike[0], version)
+			return nil, begun, clientError(err)
+		default:
+			cards = append(cards, card)
 		}
 	}
-	if v.card == nil {
-		return v, unpublished
+	if cards == nil {
+		return nil, begun, unpublished
 	}
-	return v, nil
+	return cards, begun, nil
+}
+
+// fetchAlike returns the cards of the pinned versions to which one table may be sent. A request has its values in the order of the
+// first card's columns, so a version that has them in another order would give it a wrong score.
+func fetchAlike(ctx context.Context, config client.Config, pinned []receipt.Digest, out string) (alike []*receipt.Card, _ error) {
+	cards, begun, err := fetchCards(ctx, config, pinned, out)
+	for _, card := range cards {
+		if slices.Equal(cellRules(cards[0]), cellRules(card)) {
+			alike = append(alike, card)
+		} else if !begun {
+			return nil, fmt.Errorf("the versions %v and %v take different inputs or columns, so one table can't be sent to both: pin one at a time", cards[0].Commitment(), card.Commitment())
+		}
+	}
+	return alike, err
+}
+
+// cellRules is the same for two cards that make the same request of a row. The greatest length decides only whether it is taken.
+func cellRules(card *receipt.Card) []string {
+	inputs := slices.Clone(card.Inputs)
+	for i := range inputs {
+		inputs[i].Lengths = nil
+	}
+	return slices.Sorted(slices.Values(inputLines(inputs)))
+}
+
+func commitmentsOf(cards []*receipt.Card) (versions []receipt.Digest) {
+	for _, card := range cards {
+		versions = append(versions, card.Commitment())
+	}
+	return versions
 }
 
 func inputLines(inputs []receipt.Port) (lines []string) {

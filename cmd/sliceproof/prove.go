@@ -34,6 +34,7 @@ type proveCmd struct {
 	noSaltFlag
 	saltKeyFlag
 	tableFlags
+	codesFlag
 }
 
 func (c *proveCmd) Run(ctx context.Context, con *console) error {
@@ -43,6 +44,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if c.Batch < 0 {
 		return usageError(errors.New("--batch must be at least 1"))
 	}
+	c.refusesCodes = c.doubts(c.Requests)
 	m, err := c.load(con)
 	if err != nil {
 		return err

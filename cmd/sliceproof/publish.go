@@ -66,6 +66,9 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if c.warning != "" {
 		con.note("warning: %s", c.warning)
 	}
+	if err := takesCodes(file.File); err != nil {
+		con.note("warning: %s: %v. Otherwise tell its tenants to send the codes of training", c.File, err)
+	}
 	noteExactForm(con, c.File, file.File)
 	con.note("uploading, and proving a trial batch")
 	var options []client.PublishOption

@@ -25,6 +25,7 @@ type runCmd struct {
 	ListRefusals bool `hidden:"" help:"Give a request that the card refuses a result that says why, and go on."`
 	columnsFlag
 	tableFlags
+	codesFlag
 }
 
 // An unprovedResult has the fields of a receipt's result that don't depend on a proof.
@@ -38,7 +39,7 @@ type unprovedResult struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
-	m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag, mayBePublished: c.Published}.load(con)
+	m, err := modelFile{File: c.File, Slices: 1, columnsFlag: c.columnsFlag, mayBePublished: c.Published, refusesCodes: c.doubts(c.Requests)}.load(con)
 	if err != nil {
 		return err
 	}

@@ -47,8 +47,8 @@ type submitCmd struct {
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 	WaitLimit time.Duration `default:"2h" help:"Give up once an accepted request has had no outcome for this long. 0 waits for ever, as a bulk job does."`
 
-	// Only is for the Python package, which reads a data frame by the inputs of some of the pinned versions.
-	Only []receipt.Digest `hidden:""`
+	// Only and ReadBy are for the Python package, which reads its inputs by the cards of the pinned versions. They are as in submit.Job.
+	Only, ReadBy []receipt.Digest `hidden:""`
 	// Format is for that package too.
 	Format string `hidden:"" enum:",arrays" default:""`
 
@@ -112,26 +112,26 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		}
 		return key, err
 	}
-	job.Input, job.Only = csvinput.Text(input), c.Only
+	job.Input, job.Only, job.ReadBy = csvinput.Text(input), c.Only, c.ReadBy
 	if c.Format == "arrays" {
 		job.Table = readArrays
 	} else if csvinput.Named(c.File) {
 		if len(config.Pinned[c.Name]) == 0 {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
-		versions, err := fetchVersions(ctx, *config, config.Pinned[c.Name], c.Out)
+		cards, err := fetchAlike(ctx, *config, config.Pinned[c.Name], c.Out)
 		if ctx.Err() != nil {
 			return errSubmitInterrupted
 		}
 		if err != nil {
 			return err
 		}
-		job.Input, job.Only = input, versions.alike
+		job.Input, job.Only, job.ReadBy = input, commitmentsOf(cards), commitmentsOf(cards)
 		options := c.options()
-		options.InDoubt = new(bool)
+		options.InDoubt, options.Others = new(bool), cards[1:]
 		job.InDoubt = func() bool { return *options.InDoubt }
 		job.Table = func(file io.Reader, yield func(int, *receipt.Request) error) error {
-			return csvinput.Read(file, versions.card, options, yield)
+			return csvinput.Read(file, cards[0], options, yield)
 		}
 	}
 

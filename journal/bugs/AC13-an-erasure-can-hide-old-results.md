@@ -9,6 +9,7 @@
 | Option | Why not |
 |---|---|
 | Fail the audit at any such segment | Every honest cluster that has erased a tenant of 0.1.0 would fail for good |
+| The same, unless the auditor adds a flag | Built in 0.3.1, and taken out. It fails the honest log and the false one alike, and breaks the promise that an honest cluster's audit passes whatever was erased |
 | Keep the records, to show their owners | They hold the erased tenant's IDs and scores |
 | Log each leaf's owner at the migration | The operator writes that list, and can erase before anybody has checked it. Clusters that 0.2.0 migrated have none |
 

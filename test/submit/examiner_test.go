@@ -3,6 +3,7 @@ package submit
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/audit"
+	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
@@ -58,13 +60,18 @@ func TestAnExaminerTiesAFolderToItsClaims(t *testing.T) {
 	n.Refused(t, "its inclusion file", "audit receipts --rows rows.parquet --log-key", otherLog, models)
 
 	for table, want := range map[string]string{
-		header + "x,1,1\ny,1,0\nz,0.51,0\n": "is of other values",
-		header + "x,1,0\ny,1,1\nz,0.5,0\n":  "is of other values",
-		"id,b,a\n" + claims:                 "is of other values",
-		header + "x,1,1\nz,0.5,0\n":         "no row has the ID y",
-		header + "x,1,1\ny,$1,0\nz,0.5,0\n": `line 3, column \"a\": \"$1\" is not`,
-		header + claims + "x,0,0\n":         "the ID x has other values in line 2",
-		"id,a\nx,1\n":                       "no column is named",
+		header + "x,1,1\ny,1,0\nz,0.51,0\n":        "is of other values",
+		header + "x,1,0\ny,1,1\nz,0.5,0\n":         "is of other values",
+		"id,b,a\n" + claims:                        "is of other values",
+		header + "x,1,1\nz,0.5,0\n":                "no row has the ID y",
+		header + "x,1,1\ny,$1,0\nz,0.5,0\n":        `line 3, column \"a\": \"$1\" is not`,
+		header + claims + "x,0,0\n":                "the ID x has other values in line 2",
+		header + claims + "x,1,1\n":                "the ID x is in line 2 too",
+		header + claims + "late,\"12,500.00\",0\n": "has a row that can't be read",
+		header + "x ,1,1\ny,1,0\nz,0.5,0\n":        "has spaces around it",
+		"id,A,a,b\nx,0,1,1\ny,0,1,0\nz,0,0.5,0\n":  "a query could take either",
+		"id,a,c\nx,0,0\n" + header + claims:        "stands above the header",
+		"id,a\nx,1\n":                              "no column is named",
 	} {
 		write("claims.csv", table)
 		n.Refused(t, want, "audit receipts --claims claims.csv --claims renamed.csv", key, models)
@@ -86,6 +93,16 @@ func TestAnExaminerTiesAFolderToItsClaims(t *testing.T) {
 		}
 	}
 
+	// Lone requests with no IDs have their numbers too, and a number is no ID that recurs.
+	write("other.csv", "a,b\n0.5,0\n0,0.5\n1,1\n")
+	n.Run(t, 0, nil, "submit bare.csv --out bare --results bare/lone.jsonl", fraud, n.through(t))
+	n.Run(t, 0, &r, "audit bare --claims bare.csv --claims other.csv", key, models)
+	if r.Claims.Tied != 4 || r.Claims.Unscored != 3 || r.Claims.Renamed != 2 || r.Repeats != 0 {
+		t.Errorf("with a table that was not sent: %+v, and %d repeats", r.Claims, r.Repeats)
+	}
+	write("shifted.csv", "a,b\ninf,0\n1,0\n0,1\n")
+	n.Refused(t, "is of other values", "audit bare --claims shifted.csv", key, models)
+
 	var extracted struct{ ID string }
 	if n.Run(t, 0, &extracted, "extract receipts z --out z.receipt"); extracted.ID != "jan.0/z" {
 		t.Errorf("z is %s", extracted.ID)
@@ -93,4 +110,8 @@ func TestAnExaminerTiesAFolderToItsClaims(t *testing.T) {
 	n.Run(t, 0, nil, "verify z.receipt --id jan.0/z --model", n.version)
 	n.Refused(t, "several jobs, as feb.0/x, jan.0/x", "extract receipts x --out x.receipt")
 	n.Refused(t, "holds no receipt", "extract receipts feb.0/z --out x.receipt")
+	list := e2e.Must(filepath.Glob(n.Path("receipts/feb.0-*" + receiptdir.PackedSuffix)))[0]
+	e2e.Check(t, os.Truncate(list, e2e.Must(os.Stat(list)).Size()/2))
+	n.Refused(t, "perhaps in a job whose list can't be read", "extract receipts x --out x.receipt")
+	n.Run(t, 0, nil, "extract receipts jan.0/x --out x.receipt")
 }

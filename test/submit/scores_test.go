@@ -55,8 +55,8 @@ var edits = map[string]edit{
 		r[1], r[2] = rowID.ReplaceAllString(r[1], "claim-2"), rowID.ReplaceAllString(r[2], "claim-1")
 		return r
 	}},
-	"cut short":              {func(r []string) []string { return r[:4] }, true},
-	"missing and renumbered": {func(r []string) []string { return renumbered(slices.Delete(r, 2, 3)) }, true},
+	"cut short":              {func(r []string) []string { return r[:4] }, false},
+	"missing and renumbered": {func(r []string) []string { return renumbered(slices.Delete(r, 2, 3)) }, false},
 	"refused":                {func(r []string) []string { r[2] = failed(r[2], scorefile.Unfit); return r }, true},
 }
 
@@ -77,6 +77,22 @@ func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
 		n.Run(t, code, &report, "audit", folder, "--model", published.Commitment)
 		return report
 	}
+
+	// A table that is renamed or copied is still held to its outline, and so is one that has lost the columns by which it is known.
+	table := string(n.Read("lone/scores.csv"))
+	for _, isCopy := range []bool{false, true} {
+		if write("lone/scores.csv", table); !isCopy {
+			e2e.Check(t, os.Remove(n.Path("lone/scores.csv")))
+		}
+		write("lone/final.csv", table)
+		audits("lone", 0)
+		write("lone/final.csv", strings.Join(slices.Collect(strings.Lines(table))[:4], ""))
+		audits("lone", 1)
+		n.Run(t, 0, nil, "audit lone --allow-unchecked --model", published.Commitment)
+	}
+	write("lone/final.csv", regexp.MustCompile(`(,[^,\n]*){3}\n`).ReplaceAllString(table, "\n"))
+	audits("lone", 1)
+	e2e.Check(t, os.Remove(n.Path("lone/final.csv")))
 
 	for _, hasOutlines := range []bool{true, false} { // as in the folders of earlier releases
 		for _, file := range []string{"lone/results.jsonl", "lone/scores.csv", "job/night.out", "job/scores.csv"} {
@@ -105,7 +121,7 @@ func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
 	}
 
 	// The folder is as after a longer run that was killed while it wrote its results.
-	n.Run(t, 0, nil, "submit five.jsonl --out lone", to)
+	n.Run(t, 0, nil, "submit five.jsonl --out lone --scores lone/scores.csv", to)
 	n.Run(t, 0, nil, "submit six.jsonl --out lone --results elsewhere.jsonl", to)
 	write("lone/.partial-1", string(n.Read("elsewhere.jsonl")[:100]))
 	if r := audits("lone", 0); r.Verified != 6 || r.Unlisted != 1 {

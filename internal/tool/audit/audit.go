@@ -31,6 +31,10 @@ type Options struct {
 	// Witnesses need LogKey. They must have dated every receipt.
 	Witnesses []logproof.WitnessKey
 	Claims    *Claims
+	// AllowUnchecked passes a file of scores that has no outline, and may have lost rows. It gains no time. It is off because the audit
+	// would then pass a file that was cut short. Turn it on once the folder's owner has explained each such file. See
+	// journal/bugs/fixed/LED15-an-old-folder-that-lost-its-last-rows.md.
+	AllowUnchecked bool
 }
 
 // A Report is what an audit found.
@@ -42,7 +46,7 @@ type Report struct {
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problem_count"`
 
-	// Saturated counts the verified results whose receipts are marked, so that their outputs may mean nothing. SaturatedResults lists the first hundred.
+	// Saturated counts the verified results whose receipts or tied claims are marked, so that their outputs may mean nothing. SaturatedResults lists the first hundred.
 	Saturated        int              `json:"saturated,omitempty"`
 	SaturatedResults []receiptdir.Key `json:"saturated_results,omitempty"`
 	// Repeats counts the IDs, less their jobs' names, that a tenant had scored more than once. RepeatedIDs lists the first hundred.

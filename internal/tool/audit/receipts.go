@@ -58,13 +58,17 @@ func Folder(ctx context.Context, dir string, holders []Holder, o Options) (*Repo
 	if err := f.verify(ctx, holders); err != nil {
 		return nil, err
 	}
-	if err := f.readScoreFiles(ctx, dir); err != nil {
+	outlines, err := f.readScoreFiles(ctx, dir)
+	if err != nil {
 		return nil, err
 	}
 	if err := f.meetEachID(ctx); err != nil {
 		return nil, err
 	}
 	f.checkJobsAreWhole()
+	if !o.AllowUnchecked {
+		f.checkUnoutlined(outlines)
+	}
 	f.byID.Close()
 	return f.report, f.finish(ctx, f.report)
 }

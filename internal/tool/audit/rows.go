@@ -97,7 +97,7 @@ func newRowWriter(file io.Writer, versions []*Version, cards map[receipt.Digest]
 	schema.add("model_commitment", repetitive)
 	schema.add("input_commitment", parquet.String())
 	schema.add("time", parquet.Optional(parquet.Timestamp(parquet.Microsecond)))
-	schema.add("marked", parquet.Leaf(parquet.BooleanType))
+	schema.add("marked", parquet.Optional(parquet.Leaf(parquet.BooleanType)))
 	if hasClaims {
 		schema.add("claim_digest", parquet.Optional(parquet.String()))
 	}
@@ -151,7 +151,7 @@ func (w *rowWriter) row(r *scored) (row parquet.Row) {
 	required(textValue(r.model.String()))
 	required(textValue(r.input.String()))
 	optional(!r.time.IsZero(), parquet.Int64Value(r.time.UnixMicro()))
-	required(parquet.BooleanValue(r.marked))
+	optional(r.marked || r.tied != nil, parquet.BooleanValue(r.marked || r.inputMarked)) // a receipt alone does not show its input's mark
 	if w.hasClaims {
 		optional(r.claim != receipt.Digest{}, textValue(r.claim.String()[:32]))
 	}

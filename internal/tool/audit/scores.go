@@ -24,7 +24,9 @@ import (
 
 // A scoreFile is one that has been read.
 type scoreFile struct {
-	path string
+	path    string
+	outline scorefile.Outline // of the rows that it has now
+	firstID string
 	// jobLines counts the receipts of each job for which the file has a row.
 	jobLines map[receiptdir.Key]int
 }
@@ -46,7 +48,8 @@ func jobOf(key receiptdir.Key) (job receiptdir.Key, isLine bool) {
 	return receiptdir.Key{Tenant: key.Tenant, ID: name}, isLine
 }
 
-func (f *folder) readScoreFiles(ctx context.Context, dir string) error {
+// readScoreFiles returns the folder's outlines, by their files' paths.
+func (f *folder) readScoreFiles(ctx context.Context, dir string) (map[string]scorefile.Outline, error) {
 	outlines := map[string]scorefile.Outline{}
 	err := walk(dir, map[string]bool{}, func(path string) error {
 		if filepath.Base(path) != scorefile.OutlinesFile {
@@ -62,9 +65,9 @@ func (f *folder) readScoreFiles(ctx context.Context, dir string) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return walk(dir, map[string]bool{}, func(path string) error {
+	return outlines, walk(dir, map[string]bool{}, func(path string) error {
 		if outline, isNoted := outlines[path]; isNoted {
 			f.readScoreFile(path, &outline)
 		} else if filepath.Ext(path) != ".receipt" {
@@ -77,9 +80,11 @@ func (f *folder) readScoreFiles(ctx context.Context, dir string) error {
 // readScoreFile passes over a file of another kind, unless a run has noted that it wrote scores there.
 func (f *folder) readScoreFile(path string, noted *scorefile.Outline) {
 	var rows scorefile.Outliner
+	var firstID string
 	tenant, next := cmp.Or(noted, new(scorefile.Outline)).Tenant, 0
 	err := scorefile.Read(path, func(row scorefile.Row) {
 		rows.Add(row)
+		firstID = cmp.Or(firstID, row.ID)
 		if row.Index != next {
 			f.report.problem("%v: its index is %d where %d is due, so rows are missing, added or moved", place{path, row.At}, row.Index, next)
 		}
@@ -88,11 +93,12 @@ func (f *folder) readScoreFile(path string, noted *scorefile.Outline) {
 			f.report.problem("%v: %v", place{path, row.At}, err)
 		}
 	})
-	if errors.Is(err, scorefile.ErrOtherKind) && noted == nil {
+	if errors.Is(err, scorefile.ErrOtherKind) && noted == nil && !f.hasOutputs(err) {
 		return
 	}
-	f.files, f.report.ScoreFiles = append(f.files, &scoreFile{path, map[receiptdir.Key]int{}}), append(f.report.ScoreFiles, path)
-	switch found := rows.Outline(tenant); {
+	found := rows.Outline(tenant)
+	f.files, f.report.ScoreFiles = append(f.files, &scoreFile{path, found, firstID, map[receiptdir.Key]int{}}), append(f.report.ScoreFiles, path)
+	switch {
 	case err != nil:
 		f.report.problem("%q: %v", path, err)
 	case noted != nil && found.Rows != noted.Rows:
@@ -100,6 +106,12 @@ func (f *folder) readScoreFile(path string, noted *scorefile.Outline) {
 	case noted != nil && found != *noted:
 		f.report.problem("%q is not as it was written: some row has another ID, place or mark, or has gained or lost its score", path)
 	}
+}
+
+// hasOutputs reports whether a file of another kind is a table with the columns of some version's outputs. People would take those for scores.
+func (f *folder) hasOutputs(otherKind error) bool {
+	table, isTable := errors.AsType[scorefile.OtherTable](otherKind)
+	return isTable && slices.ContainsFunc(slices.Collect(maps.Values(f.outputs)), table.Has)
 }
 
 // addRow takes a row of the file that is being read.

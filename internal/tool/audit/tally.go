@@ -23,13 +23,18 @@ type scored struct {
 	job          string
 	model, input receipt.Digest
 	time         time.Time // is zero unless the log's key vouches for it
-	marked       bool
-	values       record // of the outputs
+	marked       bool      // by its receipt
+	values       record    // of the outputs
 
-	// candidates are the rows of claims that have its ID. claim is the digest of the one that it is of, or zero.
-	candidates []*claim
-	claim      receipt.Digest
+	// candidates are the rows of claims that have its ID or number, and tied are those that it is of.
+	candidates, tied []*claim
+	// claim is the digest of the tied rows' values. inputMarked says that the model was not made for one of those values.
+	claim       receipt.Digest
+	inputMarked bool
 }
+
+// isNumbered reports whether the result's own ID is only its row's number, which says nothing of the same number in another job.
+func (r *scored) isNumbered() bool { return r.tied != nil && r.tied[0].id == "" }
 
 // newScored takes the ID as a receipt has it.
 func newScored(tenant, id string) scored {
@@ -65,7 +70,11 @@ func (o Options) needsDetails() bool { return o.Rows != "" || o.Claims != nil }
 
 // encode makes a result's record.
 func (o Options) encode(r scored) record {
-	name := make(record, 0, len(r.ID)+len(r.Tenant)+len(r.job)+4).name(r.ID).flag(true).name(r.Tenant).name(r.job)
+	series, id := "", r.ID
+	if o.Claims != nil {
+		series, id = splitDerived(r.ID)
+	}
+	name := make(record, 0, len(r.ID)+len(r.Tenant)+len(r.job)+5).name(id).flag(true).name(series).name(r.Tenant).name(r.job)
 	if !o.needsDetails() {
 		return name
 	}
@@ -74,6 +83,7 @@ func (o Options) encode(r scored) record {
 }
 
 func (o Options) decode(id string, from record) *scored {
+	id = from.takeName() + id
 	r := &scored{Key: receiptdir.Key{Tenant: from.takeName(), ID: id}, job: from.takeName()}
 	if !o.needsDetails() {
 		return r
@@ -117,7 +127,8 @@ type pass struct {
 	rows   *rowWriter  // or nil
 
 	waiting []*scored      // for their claims to be checked side by side
-	last    receiptdir.Key // of the result before those
+	ended   [][]*claim     // the candidates of the IDs whose last results are among those
+	last    receiptdir.Key // of the result before the waiting ones
 	counted receiptdir.Key // the last repeat
 }
 
@@ -126,8 +137,10 @@ func (p *pass) run(ctx context.Context) error {
 	var candidates []*claim
 	hasResult := false
 	endID := func() {
-		if candidates != nil && !hasResult {
-			p.report.Claims.Unscored++
+		if candidates != nil && hasResult {
+			p.ended = append(p.ended, candidates)
+		} else if candidates != nil {
+			p.claims.countRows(candidates)
 		}
 	}
 	for sorted, err := range p.byOwnID.Sorted() {
@@ -140,7 +153,7 @@ func (p *pass) run(ctx context.Context) error {
 			id, candidates, hasResult = next, nil, false
 		}
 		if isResult := from.takeFlag(); !isResult {
-			candidates = p.claims.add(candidates, id, from)
+			candidates = p.claims.add(candidates, takeClaim(from))
 			continue
 		}
 		r := p.decode(id, from)
@@ -164,16 +177,23 @@ func (p *pass) flush(ctx context.Context) error {
 		parallel.For(len(p.waiting), func(i int) { p.claims.match(p.waiting[i]) })
 	}
 	for _, r := range p.waiting {
+		if p.claims != nil {
+			p.claims.count(r)
+		}
+		if r.isNumbered() {
+			continue
+		}
 		if r.Key == p.last && r.Key != p.counted {
 			p.counted = r.Key
 			p.report.repeated(r.Key)
 		}
-		if p.last = r.Key; p.claims != nil {
-			p.claims.count(r)
-		}
+		p.last = r.Key
+	}
+	for _, candidates := range p.ended {
+		p.claims.countRows(candidates)
 	}
 	results := p.waiting
-	if p.waiting = nil; p.rows == nil || ctx.Err() != nil {
+	if p.waiting, p.ended = nil, nil; p.rows == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return p.rows.write(results)

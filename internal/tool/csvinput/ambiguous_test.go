@@ -58,6 +58,22 @@ func TestTotalsAreRefusedWhereverTheyStand(t *testing.T) {
 	})
 }
 
+func TestABoundLabelMakesNoClaimOfAnotherRow(t *testing.T) {
+	bound := append(pair[:1:1], one("branch", "BYTES"))
+	const rows = "branch,amount,age\nNorth,15,2\nNorth,25,3\nNorth,35,40\n"
+	try(t, Options{}, map[string]trial{
+		"sums":       {bound, rows + "All North,75,45\nSouth,5,1\n", "refused: line 5 has the sums"},
+		"a footnote": {bound, rows + "Source: the claims system,,\n", "refused: line 5 has no value"},
+	})
+}
+
+func TestASearchTriesTheEarlierSpellingOfALineEnd(t *testing.T) {
+	note := []receipt.Port{one("note", "BYTES")}
+	const file = "id,note\r\na,\"x\r\ny\"\r\nb,z\r\n"
+	try(t, Options{}, map[string]trial{"as it is": {note, file, `a["x\r\ny"] b["z"]`}})
+	try(t, Options{Search: true}, map[string]trial{"and without": {note, file, `a["x\r\ny"] a["x\ny"] b["z"]`}})
+}
+
 func TestCommasBetweenCellsDoNotSettleTheDecimalMark(t *testing.T) {
 	const doubt = `refused: "9.500" may be in thousands`
 	try(t, Options{}, map[string]trial{
@@ -71,8 +87,9 @@ func TestCommasBetweenCellsDoNotSettleTheDecimalMark(t *testing.T) {
 
 func TestAParquetFileMeansWhatItsMetadataSays(t *testing.T) {
 	for _, c := range []struct{ file, column, want string }{
-		{"range", "amount", "\n1[10]\n3[20]\n5[30]"},
-		{"range", "id", "\n1[1]\n3[3]\n5[5]"},
+		{"range", "amount", "stored only as a range"},
+		{"range-sorted", "amount", "stored only as a range"},
+		{"range-fastparquet", "id", "\n1[1]\n3[3]\n5[5]"},
 		{"range-fastparquet", "amount", "\n1[10]\n3[20]\n5[30]"},
 		{"range-and-column", "amount", "\na[10]\nb[20]\nc[30]"},
 		{"range-cut", "amount", `the index "id" does not fit`},

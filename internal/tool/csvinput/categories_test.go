@@ -2,6 +2,7 @@ package csvinput
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -29,6 +30,34 @@ func TestACategoricalColumnIsANumberOnlyForAnEncoder(t *testing.T) {
 			if got, err := readFile(t, path, p); got != want || err != nil {
 				t.Errorf("%s, %s: got %s, %v", writer, p.Name, got, err)
 			}
+		}
+	}
+}
+
+func TestACategoricalColumnNeedsEachVersionsEncoder(t *testing.T) {
+	card := func(stages ...receipt.Stage) *receipt.Card {
+		p := one("zone", "FP32")
+		p.Readings = []receipt.Reading{{Stages: stages}}
+		return receipt.PortsCard([]receipt.Port{p}, nil)
+	}
+	find, floor := receipt.Stage{Op: "Find", Values: []float64{7, 9}}, receipt.Stage{Op: "Floor"}
+	for name, c := range map[string]struct {
+		other   *receipt.Card
+		isTaken bool
+	}{
+		"an encoder":      {card(find), true},
+		"one of integers": {card(receipt.Stage{Op: "Trunc"}, find), true},
+		"no lookup":       {card(), false},
+		"one of codes":    {card(floor, find, receipt.Stage{Op: "Find", Values: []float64{0, 1, 2}}), false},
+	} {
+		file, err := os.Open("testdata/category-pandas.parquet")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		err = Read(file, card(find), Options{Others: []*receipt.Card{c.other}}, func(int, *receipt.Request) error { return nil })
+		if c.isTaken && err != nil || !c.isTaken && !strings.Contains(fmt.Sprint(err), `"zone" is categorical`) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

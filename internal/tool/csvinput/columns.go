@@ -39,6 +39,25 @@ func (l *layout) isHeader(cells []string) bool {
 	return len(seen) == len(l.values) && len(seen) > 1 || slices.Equal(cells, l.header)
 }
 
+// checkNamesakes is for a strict search. SQL ignores a name's case, so it could take a spare column for one that the model takes.
+func (t *table) checkNamesakes() error {
+	if t.Unread == nil {
+		return nil
+	}
+	taken := make([]bool, len(t.header))
+	for _, column := range append([]int{t.id}, t.values...) {
+		if column >= 0 {
+			taken[column] = true
+		}
+	}
+	for column, name := range t.header {
+		if !taken[column] && t.isName(name) {
+			return fmt.Errorf("the spare column %.80q is named like one that is read, and a query could take either: rename it", name)
+		}
+	}
+	return nil
+}
+
 // Fold drops what people don't mean by a name: its case, and how its spaces and accents are written.
 func Fold(name string) string {
 	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(name), " ")))

@@ -16,8 +16,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/transform"
-
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -26,17 +24,20 @@ func Named(path string) bool {
 	return slices.Contains([]string{".csv", ".tsv", ".parquet"}, strings.ToLower(filepath.Ext(path)))
 }
 
-// Options are what only the user can say of a table.
+// Options are what a table and a card can't say.
 type Options struct {
 	// InOrder lets the inputs whose columns have no names take the spare columns, in order.
 	InOrder bool
 	// Decimal is the decimal mark, or 0 if the numbers must show it.
 	Decimal byte
+	// Others are the other versions to which the requests may go. They must take the same columns.
+	Others []*receipt.Card
 	// Search is for a caller that knows its claim when it sees it. Whatever would be refused is passed over, and
-	// a row that has missing strings comes once for each way in which a release has filled them.
+	// a row comes once for each way in which a release has read it.
 	Search bool
-	// Skipped, if not nil, is told why a search passes over a row.
-	Skipped func(reason error)
+	// Unread, if not nil, makes a search strict, for a table that other programs read too. It is told of each row that gives no
+	// request, with the row's ID if that can be read. A table in which those programs could find other rows, IDs or columns is refused.
+	Unread func(line int, id string, reason error)
 	// InDoubt, if not nil, is set before each row is yielded. It says that a later row may yet show that some number so far was misread,
 	// or that the first row was no claim.
 	InDoubt *bool
@@ -51,17 +52,18 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 		return fmt.Errorf("the model has no names for the columns of its input %q, so their order can't be checked: "+
 			"if the table has them in the model's order, add --columns-in-order; or compile the model with --columns", card.Inputs[nameless].Name)
 	}
+	t := &table{Options: options, card: card, ports: ports, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	if f, ok := file.(*os.File); ok && strings.EqualFold(filepath.Ext(f.Name()), ".parquet") {
-		return readParquet(f, card, ports, options, yield)
+		return t.readParquet(f, yield)
 	}
-	h, text, err := findHeader(transform.NewReader(Text(file), new(lineEnds)), card.Inputs)
+	h, text, err := findHeader(Rows(Text(file)), card.Inputs)
 	if err == io.EOF {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, inDoubt: options.InDoubt, layout: h.layout, reader: newReader(text, h.separator, card.Inputs), numbers: numbers{options.Decimal, options.Decimal != 0}}
+	t.layout, t.reader = h.layout, newReader(text, h.separator, card.Inputs)
 	if err := t.passHeading(h); err != nil {
 		return err
 	}
@@ -82,20 +84,21 @@ func Read(file io.Reader, card *receipt.Card, options Options, yield func(line i
 
 // A table is a file whose header has been matched to a model.
 type table struct {
+	Options
 	*layout
-	card      *receipt.Card  // as byColumns returns it
-	ports     []receipt.Port // the model's own
-	searching bool
-	skipped   func(error) // may be nil
-	inDoubt   *bool       // may be nil
-	reader    reader
-	numbers   numbers
-	sums      sums
-	grouping  grouping
-	nulls     []bool // of the row at hand, if the file tells a null from an empty string
-	typed     []bool // the columns that such a file stores as numbers, whose decimal mark is ours
+	card     *receipt.Card  // as byColumns returns it
+	ports    []receipt.Port // the model's own
+	reader   reader
+	numbers  numbers
+	sums     sums
+	grouping grouping
+	commas   []*commas // of each column whose cells are lists as text
+	nulls    []bool    // of the row at hand, if the file tells a null from an empty string
+	typed    []bool    // the columns that such a file stores as numbers, whose decimal mark is ours
+	lists    []bool    // the columns that such a file stores as lists, whose commas are ours
 
-	filledGap, blankGaps bool // the row at hand has had a string put in a gap; it is to have none
+	spelling spelling // in which the row at hand is read
+	respelt  bool     // says that an earlier spelling of the row at hand may give other strings
 
 	last     record // the latest row that is not empty, or the header
 	emptyRow int    // the line of the first row of empty cells after that, if it may be a claim
@@ -105,30 +108,47 @@ type table struct {
 // pass yields a row's request, unless the row has a refusal.
 func (t *table) pass(row record, request *receipt.Request, refusal error, yield func(int, *receipt.Request) error) error {
 	switch {
-	case refusal != nil && !t.searching:
+	case refusal != nil && !t.Search:
 		return refusal
-	case request == nil && t.skipped != nil:
-		t.skipped(refusal)
+	case request == nil && t.Unread != nil:
+		id, _ := t.idOf(row)
+		t.Unread(row.line, id, refusal)
 		return nil
 	case request == nil:
 		return nil
 	}
-	if t.inDoubt != nil {
-		*t.inDoubt = t.markInDoubt() != nil || t.sums.firstMayBeTotal()
+	if t.InDoubt != nil {
+		*t.InDoubt = t.markInDoubt() != nil || t.commasInDoubt() || t.sums.firstMayBeTotal()
 	}
 	err := yield(row.line, request)
-	if err == nil && t.searching && t.filledGap {
-		t.blankGaps = true
-		request, _ = t.request(row) // it has just been read
-		err = yield(row.line, request)
+	for err == nil && t.Search && t.respelt && t.spelling < blankGaps {
+		t.spelling++
+		earlier, _ := t.request(row) // it has just been read
+		if !slices.EqualFunc(earlier.Inputs, request.Inputs, func(a, b receipt.Tensor) bool { return slices.Equal(a.Text, b.Text) }) {
+			request, err = earlier, yield(row.line, earlier)
+		}
 	}
-	t.filledGap, t.blankGaps = false, false
+	t.spelling, t.respelt = current, false
 	return err
 }
 
+// A spelling is a way to read a row's strings. Receipts outlast releases, so a search tries the earlier ways too.
+type spelling int
+
+const (
+	current spelling = iota
+	// lossy drops the carriage return before a line feed in a text's cell, and spells a Parquet file's NaN and infinities as Go does.
+	lossy
+	// blankGaps is lossy, and takes every gap for the empty string.
+	blankGaps
+)
+
+// isLenient reports whether nobody but the caller reads the table, which then may hold anything beside the claim that is sought.
+func (t *table) isLenient() bool { return t.Search && t.Unread == nil }
+
 // passHeading reads up to the first row.
 func (t *table) passHeading(h *heading) error {
-	if err := t.checkTitles(h); err != nil && !t.searching {
+	if err := cmp.Or(t.checkTitles(h), t.checkNamesakes()); err != nil && !t.isLenient() {
 		return err
 	}
 	for t.last.line < h.header.line {
@@ -203,7 +223,7 @@ func (t *table) finish() error {
 			}
 		}
 	}
-	if err := t.checkEnds(); err != nil {
+	if err := cmp.Or(t.checkEnds(), t.checkCommas()); err != nil {
 		return err
 	}
 	if t.numbers.mark == '.' && t.reader.Comma == ',' && !t.grouping.seen {
@@ -238,24 +258,17 @@ func (t *table) request(row record) (*receipt.Request, error) {
 			return nil, fmt.Errorf("line %d: column %d has no name: name it, or remove it, as to_csv(index=False) does in pandas", row.line, column+1)
 		}
 	}
-	request := new(receipt.Request)
-	if t.id >= 0 {
-		request.ID = strings.TrimSpace(row.cells[t.id])
-		if err := receipt.CheckID(request.ID); err != nil || totals.MatchString(request.ID) {
-			return nil, refuse(t.id, err)
-		}
+	id, err := t.idOf(row)
+	if err != nil {
+		return nil, refuse(t.id, err)
 	}
-	columns := t.values
+	request, columns := &receipt.Request{ID: id}, t.values
 	for i := range t.card.Inputs {
 		p := &t.card.Inputs[i]
 		if p.Varies() {
-			var cells []string
-			for _, column := range columns[:p.Width()] {
-				cells = append(cells, row.cells[column])
-			}
-			tensor, cell, err := readLists(t.ports[i], cells)
+			tensor, err := t.readLists(i, row.cells, columns[:p.Width()], refuse)
 			if err != nil {
-				return nil, refuse(columns[cell], err)
+				return nil, err
 			}
 			request.Inputs, columns = append(request.Inputs, tensor), columns[p.Width():]
 			continue
@@ -266,7 +279,7 @@ func (t *table) request(row record) (*receipt.Request, error) {
 		}
 		for _, column := range columns[:p.Width()] {
 			cell := row.cells[column]
-			if err := t.appendValue(&tensor, p, cell, column); err != nil {
+			if err := t.appendValue(&tensor, i, cell, column); err != nil {
 				return nil, refuse(column, err)
 			}
 			if t.doubt == nil && t.numbers.mark != 0 && !t.numbers.sure {
@@ -278,31 +291,63 @@ func (t *table) request(row record) (*receipt.Request, error) {
 	return request, nil
 }
 
-// appendValue adds a cell to a tensor. A string is taken as it is, and an empty cell is a missing value.
-func (t *table) appendValue(tensor *receipt.Tensor, p *receipt.Port, cell string, column int) error {
-	if p.Datatype != "BYTES" {
+// idOf returns a row's ID, which is empty if the table has none.
+func (t *table) idOf(row record) (string, error) {
+	if t.id < 0 || len(row.cells) != len(t.header) {
+		return "", nil
+	}
+	id := strings.TrimSpace(row.cells[t.id])
+	switch err := receipt.CheckID(id); {
+	case totals.MatchString(id):
+		return "", errTotals
+	case err != nil:
+		return "", err
+	case t.Unread != nil && id != row.cells[t.id]:
+		return "", fmt.Errorf("the ID %q has spaces around it, so a join would miss its row: remove them", id)
+	}
+	return id, nil
+}
+
+// appendValue adds a cell to the tensor of an input. A string is taken as it is, and an empty cell is a missing value.
+func (t *table) appendValue(tensor *receipt.Tensor, input int, cell string, column int) (err error) {
+	isTyped := t.typed != nil && t.typed[column]
+	if tensor.Datatype != "BYTES" {
 		reading := &t.numbers
-		if t.typed != nil && t.typed[column] {
+		if isTyped {
 			reading = &numbers{'.', true}
 		}
-		value, err := reading.parse(p.Datatype, cell)
+		value, err := reading.parse(tensor.Datatype, cell)
 		tensor.Data = append(tensor.Data, value)
 		return err
 	}
 	if !isText(cell) {
 		return errEncoding
 	}
-	if cell == "" && (t.nulls == nil || t.nulls[column]) && t.card.Format != 1 && !t.blankGaps { // those cards' receipts are for the empty string
-		gap := t.gap(p, len(tensor.Text))
-		if _, err := gap.Fill(t.nulls != nil); err != nil && !t.searching {
-			return err
-		}
-		cell, t.filledGap = gap.Text, t.filledGap || gap.Text != ""
+	text, isGap := cell, cell == "" && (t.nulls == nil || t.nulls[column])
+	switch {
+	case t.spelling != current && t.nulls == nil:
+		text = strings.ReplaceAll(cell, "\r\n", "\n")
+	case t.spelling == current && isTyped:
+		text, isGap = cmp.Or(infinities[cell], cell), isGap || cell == "NaN"
 	}
-	tensor.Text = append(tensor.Text, cell)
-	return nil
+	if isGap {
+		text, err = t.fill(input, len(tensor.Text), t.nulls != nil)
+	}
+	tensor.Text, t.respelt = append(tensor.Text, text), t.respelt || text != cell || strings.Contains(cell, "\r\n")
+	return err
 }
 
-func (t *table) gap(p *receipt.Port, index int) receipt.Gap {
-	return t.card.Gap(slices.IndexFunc(t.card.Inputs, func(other receipt.Port) bool { return other.Name == p.Name }), index)
+// infinities are spelled as in Python, and as pandas, Polars and DuckDB write them to a CSV file.
+var infinities = map[string]string{"+Inf": "inf", "-Inf": "-inf"}
+
+// fill returns the string that stands for a gap in one value of an input.
+func (t *table) fill(input, index int, isNull bool) (string, error) {
+	if t.card.Format == 1 || t.spelling == blankGaps { // those cards' receipts are for the empty string
+		return "", nil
+	}
+	gap := t.card.Gap(input, index)
+	if t.Search {
+		return gap.Text, nil
+	}
+	return gap.Fill(isNull)
 }

@@ -32,7 +32,7 @@ func (t *table) mayBeARow(title string, separator rune) bool {
 	if filled(cells) < min(2, len(t.header)) {
 		return false
 	}
-	trial := table{layout: t.layout, card: t.card, ports: t.ports}
+	trial := table{Options: Options{Others: t.Others}, layout: t.layout, card: t.card, ports: t.ports}
 	_, err := trial.request(record{cells: cells})
 	return err == nil || t.fits(cells) || t.countValues(cells) > 1 || slices.ContainsFunc(cells, t.isName)
 }

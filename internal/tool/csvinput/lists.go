@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -29,51 +30,79 @@ func byColumns(card *receipt.Card) *receipt.Card {
 	return receipt.PortsCard(inputs, card.Outputs)
 }
 
-// readLists returns the tensor of an input that varies, given its cells. With an error it also says which cell that is about.
-func readLists(p receipt.Port, cells []string) (_ receipt.Tensor, cell int, _ error) {
-	tensor, each := receipt.Tensor{Name: p.Name, Datatype: p.Datatype}, p.Width()/len(cells)
+// readLists returns the tensor of an input that varies, given its columns of a row. refuse makes the error about a column.
+func (t *table) readLists(input int, row []string, columns []int, refuse func(column int, reason error) error) (receipt.Tensor, error) {
+	p := t.ports[input]
+	tensor, each := receipt.Tensor{Name: p.Name, Datatype: p.Datatype}, p.Width()/len(columns)
 	var length int
-	for cell, text := range cells {
-		items, err := splitList(text, p.Datatype, each)
+	for k, column := range columns {
+		var items []string
+		var err error
+		if p.Datatype == "BYTES" {
+			items, err = splitTexts(row[column], each, func() (string, error) { return t.fill(input, k, true) })
+		} else {
+			items, err = splitNumbers(row[column], p.Datatype, each)
+		}
 		switch {
 		case err != nil:
-			return tensor, cell, err
-		case cell == 0 && len(items)/each > slices.Max(p.Lengths):
-			return tensor, cell, fmt.Errorf("its length is %d, and the model takes 1 to %d", len(items)/each, slices.Max(p.Lengths))
-		case cell == 0 && p.Datatype == "BYTES":
-			length, tensor.Text = len(items)/each, make([]string, len(items)*len(cells))
-		case cell == 0:
-			length, tensor.Data = len(items)/each, make([]float64, len(items)*len(cells))
+			return tensor, refuse(column, err)
+		case k == 0 && len(items)/each > t.longest():
+			return tensor, refuse(column, fmt.Errorf("its length is %d, and the model takes 1 to %d", len(items)/each, t.longest()))
+		case k == 0 && p.Datatype == "BYTES":
+			length, tensor.Text = len(items)/each, make([]string, len(items)*len(columns))
+		case k == 0:
+			length, tensor.Data = len(items)/each, make([]float64, len(items)*len(columns))
 		case len(items) != length:
-			return tensor, cell, fmt.Errorf("its length is %d, and that of the input's first column is %d", len(items), length)
+			return tensor, refuse(column, fmt.Errorf("its length is %d, and that of the input's first column is %d", len(items), length))
 		}
 		for i, item := range items {
-			if at := i*len(cells) + cell; p.Datatype == "BYTES" {
+			if at := i*len(columns) + k; p.Datatype == "BYTES" {
 				tensor.Text[at] = item
 			} else if tensor.Data[at], err = (&numbers{'.', true}).parse(p.Datatype, item); err != nil {
-				return tensor, cell, err
+				return tensor, refuse(column, err)
+			}
+		}
+		if isWritten := t.lists == nil || !t.lists[column]; isWritten && p.Datatype != "BYTES" && !t.isLenient() {
+			if err := t.commasOf(column).look(row[column], p.Datatype, func(reason error) error { return refuse(column, reason) }); err != nil {
+				return tensor, err
 			}
 		}
 	}
 	tensor.Shape = p.ShapeAt(length)
-	return tensor, 0, nil
+	return tensor, nil
+}
+
+// longest is the greatest length that any of the versions takes.
+func (t *table) longest() int {
+	most := slices.Max(receipt.Lengths(t.ports))
+	for _, other := range t.Others {
+		most = max(most, slices.Max(receipt.Lengths(other.Inputs)))
+	}
+	return most
+}
+
+// splitTexts returns the strings of a list in JSON. fill gives the string that stands for a null.
+func splitTexts(cell string, each int, fill func() (string, error)) (values []string, err error) {
+	var texts []*string
+	if !isText(cell) || json.Unmarshal([]byte(cell), &texts) != nil || len(texts) == 0 || each > 1 {
+		return nil, errors.New(`it must be a list of one or more strings in JSON, such as ["a", "b"]`)
+	}
+	values = make([]string, len(texts))
+	for i, text := range texts {
+		if text != nil {
+			values[i] = *text
+		} else if values[i], err = fill(); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
 }
 
 var errNotList = errors.New("it must be a list of one or more values, such as [101, 2023, 102]")
 
-// splitList returns the values of a list whose items have so many each. It takes JSON, and what Python and NumPy print of numbers.
+// splitNumbers returns the values of a list whose items have so many each. It takes JSON, and what Python and NumPy print of numbers.
 // Integers need no brackets. Other numbers do, since outside those a comma or a point could be the table's own mark.
-func splitList(cell, datatype string, each int) (values []string, _ error) {
-	if datatype == "BYTES" {
-		var texts []*string
-		if !isText(cell) || json.Unmarshal([]byte(cell), &texts) != nil || len(texts) == 0 || slices.Contains(texts, nil) || each > 1 {
-			return nil, errors.New(`it must be a list of one or more strings in JSON, such as ["a", "b"]`)
-		}
-		for _, text := range texts {
-			values = append(values, *text)
-		}
-		return values, nil
-	}
+func splitNumbers(cell, datatype string, each int) (values []string, _ error) {
 	inside, isList := unbracket(cell)
 	if !isList && (strings.HasPrefix(datatype, "FP") || strings.ContainsAny(cell, ",.")) {
 		return nil, errNotList
@@ -120,12 +149,22 @@ func splitItems(text string) ([]string, error) {
 	return items, nil
 }
 
-// listLeaf returns the one leaf of a Parquet column of lists, or of lists of lists.
-func listLeaf(schema *parquet.Schema, name string) (l parquet.LeafColumn, ok bool) {
-	paths := slices.DeleteFunc(slices.Clone(schema.Columns()), func(path []string) bool { return path[0] != name })
-	if len(paths) == 1 {
-		l, ok = schema.Lookup(paths[0]...)
+// listLeaf returns the leaf of a Parquet column of lists, or of lists of lists. Every step on the way there must be a list:
+// a struct's one field, such as cents, may not be what its column's name says.
+func listLeaf(schema *parquet.Schema, field parquet.Field) (l parquet.LeafColumn, ok bool) {
+	path := []string{field.Name()}
+	for !field.Leaf() {
+		if _, isList := meaningOf(field.Type()).(*format.ListType); !isList || len(field.Fields()) != 1 {
+			return l, false
+		}
+		items := field.Fields()[0]
+		// In the lists of old writers the repeated field is itself the item. Parquet's rules know such a struct by its name.
+		isItem := items.Leaf() || len(items.Fields()) != 1 || items.Name() == "array" || items.Name() == field.Name()+"_tuple"
+		if field, path = items, append(path, items.Name()); !isItem {
+			field, path = items.Fields()[0], append(path, items.Fields()[0].Name())
+		}
 	}
+	l, ok = schema.Lookup(path...)
 	return l, ok && (l.MaxRepetitionLevel == 1 || l.MaxRepetitionLevel == 2)
 }
 

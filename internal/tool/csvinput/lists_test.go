@@ -18,7 +18,7 @@ func TestACellOfAnInputThatVariesIsAList(t *testing.T) {
 	named, nested := []receipt.Port{listed("x", "FP32", 2, "billed", "paid")}, []receipt.Port{listed("x", "FP32", 2)}
 	try(t, Options{}, map[string]trial{
 		"JSON, NumPy and bare": {tokens, "tokens,age\n\"[1, 2,3]\",30\n[ 4  5],31\n6 7 8 9,32\n1,33\n", "[1 2 3][30] [4 5][31] [6 7 8 9][32] [1][33]"},
-		"decimal commas":       {append(named, one("age", "FP32")), "paid;billed;age\n[1.234, null];[2,3];1,5\n", "[2 1.234 3 NaN][1.5]"},
+		"decimal commas":       {append(named, one("age", "FP32")), "paid;billed;age\n[1.234, null];[2, 3];1,5\n", "[2 1.234 3 NaN][1.5]"},
 		"lists of lists":       {nested, "id,x\na,\"[[1, 2], [3, 4]]\"\nb,\"[[5. 6.]\n [7. 8.]]\"\n", "a[1 2 3 4] b[5 6 7 8]"},
 		"strings":              {[]receipt.Port{listed("x", "BYTES", 1)}, "x\n\"[\"\"a\"\", \"\"b,c\"\"]\"\n", `["a" "b,c"]`},
 
@@ -33,6 +33,36 @@ func TestACellOfAnInputThatVariesIsAList(t *testing.T) {
 		"unequal columns": {named, "billed,paid\n[1 2],[3]\n", `refused: column "paid": its length is 1, and that of the input's first column is 2`},
 		"uneven items":    {nested, "x\n[[1] [2 3 4]]\n", "refused: each of its items must be a list of 2 values"},
 		"a flat list":     {nested, "x\n[1 2 3 4]\n", "refused: each of its items must be a list of 2 values"},
+	})
+}
+
+func TestACommaThatMayBeInsideANumberPartsNoList(t *testing.T) {
+	amounts, tokens := []receipt.Port{listed("x", "FP32", 1)}, []receipt.Port{listed("x", "INT64", 1)}
+	const doubt = "may be one number or several"
+	try(t, Options{}, map[string]trial{
+		"thousands":             {amounts, "id|x\na|[1,250.50, 300.00]\n", `refused: line 2, column "x": "1,250.50" ` + doubt},
+		"those of integers":     {tokens, "id|x\na|[1,250, 300]\n", "refused: " + doubt},
+		"those alone":           {amounts, "id|x\na|[1,250.50]\nb|[20, 30]\n", `refused: line 2, column "x": "1,250.50" ` + doubt},
+		"those with a zero":     {amounts, "id|x\na|[1,050.50]\n", "refused: " + doubt},
+		"those in a line":       {[]receipt.Port{listed("x", "FP32", 2)}, "id|x\na|[[1,250], [2, 3]]\n", "refused: " + doubt},
+		"decimal commas":        {amounts, "id|x\na|[9,5, 3,5]\n", "refused: " + doubt},
+		"one among semicolons":  {amounts, "id;x\na;[9,5]\n", "refused: " + doubt},
+		"a mark shown later":    {append(amounts, one("age", "FP32")), "x|age\n[9,5]|1\n[2]|1,5\n", `refused: line 2, column "x": "9,5" ` + doubt},
+		"compact JSON":          {amounts, "id,x\na,\"[9,5]\"\nb,\"[1,250.5]\"\n", "a[9 5] b[1 250.5]"},
+		"that among semicolons": {amounts, "id;x\na;[9,5]\nb;[1,2,3]\n", "a[9 5] b[1 2 3]"},
+		"compact tokens":        {tokens, "id;x\na;[101,202]\n", "a[101 202]"},
+	})
+	try(t, Options{Decimal: ','}, map[string]trial{"a mark that is given": {amounts, "id|x\na|[9,5]\n", "refused: " + doubt}})
+	try(t, Options{Decimal: '.'}, map[string]trial{"the other mark": {amounts, "id;x\na;[9,5]\n", "a[9 5]"}})
+}
+
+func TestAListMayBeAsLongAsAnyVersionTakes(t *testing.T) {
+	longer := listed("x", "INT64", 1)
+	longer.Lengths = []int{5}
+	tokens := []receipt.Port{listed("x", "INT64", 1)}
+	try(t, Options{Others: []*receipt.Card{receipt.PortsCard([]receipt.Port{longer}, nil)}}, map[string]trial{
+		"for the other": {tokens, "x\n1 2 3 4 5\n", "[1 2 3 4 5]"},
+		"for neither":   {tokens, "x\n1 2 3 4 5 6\n", "refused: its length is 6, and the model takes 1 to 5"},
 	})
 }
 

@@ -17,15 +17,22 @@ import (
 type rangeIndex struct {
 	Kind, Name        string
 	Start, Stop, Step int64
+	// isOriginal says that fastparquet wrote the file. That library takes only frames, so it has copied no range.
+	isOriginal bool
 }
 
 func (r rangeIndex) at(row int64) int64 { return r.Start + row*r.Step }
 
-// check refuses an index that a program has copied from a table with other rows.
-func (r rangeIndex) check(rows int64) error {
+// check refuses the index unless the file's writer or a receipt confirms it. Arrow copies a range unchanged when it sorts or cuts a table, and
+// nothing in the file shows the sorting, so each ID would get another claim's score.
+func (r rangeIndex) check(rows int64, isConfirmed bool) error {
+	const advice = "save it as a column, as to_parquet(index=True) does"
 	has := func(row int64) bool { return r.Step > 0 && r.at(row) < r.Stop || r.Step < 0 && r.at(row) > r.Stop }
-	if rows > 0 && (!has(rows-1) || has(rows)) {
-		return fmt.Errorf("the index %.80q does not fit the file's %d rows: save it as a column, as to_parquet(index=True) does", r.Name, rows)
+	switch {
+	case rows > 0 && (!has(rows-1) || has(rows)):
+		return fmt.Errorf("the index %.80q does not fit the file's %d rows: "+advice, r.Name, rows)
+	case rows > 1 && !isConfirmed:
+		return fmt.Errorf("the index %.80q is stored only as a range, which stays as it was if the rows are sorted: "+advice, r.Name)
 	}
 	return nil
 }
@@ -44,6 +51,7 @@ func readRangeIndex(file *parquet.File) (index rangeIndex, _ error) {
 	if len(indexes) != 1 || json.Unmarshal(indexes[0], &index) != nil || index.Kind != "range" {
 		return rangeIndex{}, nil
 	}
+	index.isOriginal = strings.HasPrefix(file.Metadata().CreatedBy, "fastparquet")
 	return index, nil
 }
 
@@ -70,7 +78,7 @@ func readPandasCategories(file *parquet.File) (names []string, _ error) {
 	return names, nil
 }
 
-// readSparkTypes names the types that Spark stores as plain integers, by column.
+// readSparkTypes names the types that Spark stores as plain integers, by the column that has them or lists of them.
 func readSparkTypes(file *parquet.File) (map[string]string, error) {
 	var schema struct {
 		Fields []struct {
@@ -85,6 +93,9 @@ func readSparkTypes(file *parquet.File) (map[string]string, error) {
 	}
 	types := map[string]string{}
 	for _, field := range schema.Fields {
+		for array, ok := field.Type.(map[string]any); ok; array, ok = field.Type.(map[string]any) {
+			field.Type = array["elementType"]
+		}
 		if name, _ := field.Type.(string); strings.HasPrefix(name, "interval") {
 			types[field.Name] = "Spark " + name
 		}
@@ -93,11 +104,13 @@ func readSparkTypes(file *parquet.File) (map[string]string, error) {
 }
 
 // readArrowTypes names the types that Arrow stores as plain integers, by column, and the columns whose type is a dictionary.
-// That type has nothing to do with Parquet's dictionary encoding, which only saves room. It panics if the schema is damaged.
+// That type has nothing to do with Parquet's dictionary encoding, which only saves room. A list counts as its items do.
+// It panics if the schema is damaged.
 func readArrowTypes(file *parquet.File) (types map[string]string, dictionaries []string, _ error) {
 	// These are the fields' numbers in Arrow's Message.fbs and Schema.fbs.
-	const messageHeader, schemaFields, fieldName, fieldType, fieldDictionary, fieldMetadata, key, value = 2, 1, 0, 2, 4, 6, 0, 1
+	const messageHeader, schemaFields, fieldName, fieldType, fieldDictionary, fieldChildren, fieldMetadata, key, value = 2, 1, 0, 2, 4, 5, 6, 0, 1
 	const duration, continuation = 18, 0xffffffff
+	const deepest = 3 // the items of a list of lists. The Parquet schema shows any other nesting, which is refused.
 	text, ok := file.Lookup("ARROW:schema")
 	message, err := base64.StdEncoding.DecodeString(text)
 	if !ok || err != nil {
@@ -110,15 +123,21 @@ func readArrowTypes(file *parquet.File) (types map[string]string, dictionaries [
 	root := flatTable{flatbuffers.Table{Bytes: message}}.at(0)
 	types = map[string]string{}
 	for field := range root.at(root.Pos + root.offset(messageHeader)).each(schemaFields) {
-		if field.offset(fieldDictionary) != 0 {
-			dictionaries = append(dictionaries, field.text(fieldName))
-		}
-		if field.GetByteSlot(slot(fieldType), 0) == duration {
-			types[field.text(fieldName)] = "duration"
-		}
-		for pair := range field.each(fieldMetadata) {
-			if pair.text(key) == "ARROW:extension:name" && pair.text(value) != "arrow.bool8" {
-				types[field.text(fieldName)] = pair.text(value)
+		column := field.text(fieldName)
+		for range deepest {
+			if field.offset(fieldDictionary) != 0 {
+				dictionaries = append(dictionaries, column)
+			}
+			if field.GetByteSlot(slot(fieldType), 0) == duration {
+				types[column] = "duration"
+			}
+			for pair := range field.each(fieldMetadata) {
+				if pair.text(key) == "ARROW:extension:name" && pair.text(value) != "arrow.bool8" {
+					types[column] = pair.text(value)
+				}
+			}
+			for field = range field.each(fieldChildren) {
+				break
 			}
 		}
 	}

@@ -24,7 +24,7 @@ import (
 
 // readParquet is Read for a Parquet file. Its columns are matched, and its cells read, as those of a text are.
 // But it has no titles or notes, and only a null is missing among its strings.
-func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, options Options, yield func(line int, request *receipt.Request) error) error {
+func (t *table) readParquet(file *os.File, yield func(line int, request *receipt.Request) error) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -60,17 +60,19 @@ func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, option
 		return err
 	}
 	defer rows.Close()
-	t := &table{card: card, ports: ports, searching: options.Search, skipped: options.Skipped, inDoubt: options.InDoubt, numbers: numbers{options.Decimal, options.Decimal != 0}}
 	leaves, err := t.matchSchema(rows.Schema(), index.Name, hiddenTypes)
 	if err != nil {
 		return err
 	}
-	if err := t.checkCategories(categorical); err != nil && !t.searching {
+	if err := t.checkCategories(categorical); err != nil && !t.Search {
+		return err
+	}
+	if err := t.checkNamesakes(); err != nil {
 		return err
 	}
 	indexAt := len(rows.Schema().Fields())
 	needsIndex := t.id == indexAt || slices.Contains(t.values, indexAt)
-	if err := index.check(count); err != nil && needsIndex {
+	if err := index.check(count, t.Search || index.isOriginal); err != nil && needsIndex {
 		return err
 	}
 	page, row := make([]parquet.Row, 64), record{cells: make([]string, len(t.header))}
@@ -114,26 +116,32 @@ func readParquet(file *os.File, card *receipt.Card, ports []receipt.Port, option
 		return errRows
 	}
 	if count > 0 && t.id < 0 {
-		return cmp.Or(t.checkEnds(), t.markInDoubt())
+		return cmp.Or(t.checkEnds(), t.checkCommas(), t.markInDoubt())
 	}
-	return t.markInDoubt()
+	return cmp.Or(t.checkCommas(), t.markInDoubt())
 }
 
-// checkCategories refuses a categorical column where the model takes a number, unless the card shows that its values are meant.
+// checkCategories refuses a categorical column where the model takes a number, unless each version's card shows that its values are meant.
 // XGBoost and LightGBM are trained on such a column's codes, so a zone 7 whose code is 6 would be scored as another zone.
 func (t *table) checkCategories(categorical []string) error {
 	if categorical == nil {
 		return nil
 	}
-	columns := t.values
-	for i, encoded := range t.card.Encoded() {
-		for k, column := range columns[:len(encoded)] {
-			if t.card.Inputs[i].Datatype != "BYTES" && !encoded[k] && slices.Contains(categorical, t.header[column]) {
-				return fmt.Errorf("the column %.80q is categorical, and the model's file doesn't say whether it takes the categories' codes or their values: "+
-					"save it as plain numbers, as the model was trained. XGBoost and LightGBM take the codes that the categories had in training", t.header[column])
+	columns, byName := t.values, map[string][]int{}
+	for _, p := range t.card.Inputs {
+		byName[p.Name], columns = columns[:p.Width()], columns[p.Width():]
+	}
+	for _, card := range append([]*receipt.Card{receipt.PortsCard(t.ports, nil)}, t.Others...) {
+		for i, encoded := range card.Encoded() {
+			p := card.Inputs[i]
+			for k, isEncoded := range encoded {
+				name := t.header[byName[p.Name][k%len(byName[p.Name])]] // one column may have lists of all the input's values
+				if p.Datatype != "BYTES" && !isEncoded && slices.Contains(categorical, name) {
+					return fmt.Errorf("the column %.80q is categorical, and the model's file doesn't say whether it takes the categories' codes or their values: "+
+						"save it as plain numbers, as the model was trained. XGBoost and LightGBM take the codes that the categories had in training", name)
+				}
 			}
 		}
-		columns = columns[len(encoded):]
 	}
 	return nil
 }
@@ -186,7 +194,7 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 	if t.layout, _, err = match(header, t.card.Inputs); err != nil {
 		return nil, err
 	}
-	leaves, t.typed = make([]leaf, len(schema.Columns())), make([]bool, len(header))
+	leaves, t.typed, t.lists = make([]leaf, len(schema.Columns())), make([]bool, len(header)), make([]bool, len(header))
 	for _, column := range append(slices.Clone(t.values), t.id) {
 		if column < 0 || column == len(schema.Fields()) {
 			continue
@@ -197,8 +205,8 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 		l, flat := schema.Lookup(header[column])
 		var list *parquet.LeafColumn
 		if t.isTakenBy(column, receipt.Port.Varies) {
-			if inner, ok := listLeaf(schema, header[column]); ok {
-				l, list = inner, &inner
+			if inner, ok := listLeaf(schema, schema.Fields()[column]); ok {
+				l, list, t.lists[column] = inner, &inner, true
 			}
 		}
 		if list == nil && (!flat || l.MaxRepetitionLevel > 0) {
@@ -208,12 +216,23 @@ func (t *table) matchSchema(schema *parquet.Schema, index string, hiddenTypes ma
 		if spell == nil && t.isTakenBy(column, receipt.Port.IsBound) {
 			spell = timeSpeller(l.Node.Type())
 		}
+		if padded := spell; padded != nil && isDecimal(l.Node.Type()) && t.isTakenBy(column, func(p receipt.Port) bool { return p.Datatype != "BYTES" }) {
+			spell = func(v parquet.Value) string { return withoutZeros(padded(v)) }
+		}
 		if leaves[l.ColumnIndex] = (leaf{column, l.Node.Type(), spell, list}); spell == nil {
 			return nil, fmt.Errorf("the column %.80q is of type %v: convert it to numbers or strings, as for training", header[column], l.Node.Type())
 		}
 		t.typed[column] = isDecimal(l.Node.Type()) || l.Node.Type().Kind() != parquet.ByteArray
 	}
 	return leaves, nil
+}
+
+// withoutZeros drops a fraction of only zeros, so that an input of integers takes the decimal 12.000. In a text that could be thousands.
+func withoutZeros(number string) string {
+	if whole, fraction, _ := strings.Cut(number, "."); strings.Trim(fraction, "0") == "" {
+		return whole
+	}
+	return number
 }
 
 // isTakenBy reports whether a column is one of some input of a kind.

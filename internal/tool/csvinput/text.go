@@ -20,7 +20,11 @@ var errEncoding = errors.New(`it is not UTF-8: save the file as "CSV UTF-8", or 
 // isText is also false of most UTF-16 that has no byte order mark.
 func isText(cell string) bool { return utf8.ValidString(cell) && !strings.ContainsRune(cell, 0) }
 
-// lineEnds makes a line feed of each lone carriage return outside quotes, since package csv ends no line at one.
+// Rows prepares a table's text for package csv, which ends no line at a lone carriage return, and drops the one before a line feed
+// even in a quoted cell.
+func Rows(text io.Reader) io.Reader { return transform.NewReader(text, new(lineEnds)) }
+
+// lineEnds makes a line feed of each lone carriage return outside quotes. Inside quotes it doubles the one before a line feed.
 type lineEnds struct {
 	quoted bool
 	inWord bool // where a quote opens nothing, as in a title that says 5"
@@ -39,19 +43,21 @@ func (l *lineEnds) Transform(dst, src []byte, atEOF bool) (written, read int, _ 
 	for i, c := range src {
 		last := i == len(src)-1
 		switch {
-		case i == len(dst):
-			return i, i, transform.ErrShortDst
+		case written+2 > len(dst):
+			return written, i, transform.ErrShortDst
 		case c == '"':
 			l.quoted = !l.quoted && !l.inWord
-		case c != '\r' || l.quoted:
+		case c != '\r':
 		case last && !atEOF:
-			return i, i, transform.ErrShortSrc
-		case last || src[i+1] != '\n':
+			return written, i, transform.ErrShortSrc
+		case l.quoted && !last && src[i+1] == '\n':
+			dst[written], written = c, written+1
+		case !l.quoted && (last || src[i+1] != '\n'):
 			c = '\n'
 		}
-		if dst[i] = c; c != '"' {
+		if dst[written], written = c, written+1; c != '"' {
 			l.inWord = !l.quoted && !endsCell[c]
 		}
 	}
-	return len(src), len(src), nil
+	return written, len(src), nil
 }

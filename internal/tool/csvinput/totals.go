@@ -38,10 +38,22 @@ func (t *table) checkIsClaim(row record, request *receipt.Request) error {
 	case s.terms > 0 && slices.ContainsFunc(row.cells, func(cell string) bool { return mentionsTotal.MatchString(cell) && !t.isCategory(cell) }),
 		!s.hasText && s.telling >= tellingTerms:
 		return errSums(row.line, "above")
-	case t.nulls == nil && filled(row.cells) > 0 && !slices.ContainsFunc(t.values, func(column int) bool { return !isBlank(row.cells[column]) }):
+	case t.nulls == nil && filled(row.cells) > 0 && !t.hasValue(row):
 		return fmt.Errorf("line %d has no value for the model, and may be a note: remove it"+orAddIDs, row.line)
 	}
 	return nil
+}
+
+// hasValue reports whether a row has a cell that the model reads, if it reads any. A bound column may well hold a note's text.
+func (t *table) hasValue(row record) bool {
+	columns, readsAny := t.values, false
+	for _, p := range t.card.Inputs {
+		if !p.IsBound() && slices.ContainsFunc(columns[:p.Width()], func(column int) bool { return !isBlank(row.cells[column]) }) {
+			return true
+		}
+		columns, readsAny = columns[p.Width():], readsAny || !p.IsBound()
+	}
+	return !readsAny
 }
 
 // checkEnds looks at the first row and the last, where totals are likeliest, and so takes less as proof of one.
@@ -116,7 +128,7 @@ func (s *sums) add(line int, request *receipt.Request, inputs []receipt.Port) {
 	for _, t := range request.Inputs {
 		values = append(values, t.Data...)
 	}
-	s.hasText = hasText(request)
+	s.hasText = hasText(request, inputs)
 	if s.firstLine > 0 {
 		addTo(s.rest, values)
 	} else if s.firstLine, s.columns, s.rest = line, make([]sum, len(values)), make([]sum, len(values)); !s.hasText {
@@ -171,9 +183,10 @@ func compare(values []float64, columns []sum) (a agreement) {
 }
 
 // hasText reports whether a row has a string for the model, other than the one that an empty cell stands for.
-func hasText(request *receipt.Request) bool {
-	for _, t := range request.Inputs {
-		if slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != "nan" && text != receipt.MissingText }) {
+// A bound string does not count, since it may be the label of a row of sums.
+func hasText(request *receipt.Request, inputs []receipt.Port) bool {
+	for i, t := range request.Inputs {
+		if !inputs[i].IsBound() && slices.ContainsFunc(t.Text, func(text string) bool { return text != "" && text != "nan" && text != receipt.MissingText }) {
 			return true
 		}
 	}

@@ -40,7 +40,7 @@ func (o *Outliner) Add(r Row) {
 	if o.rows++; o.hash == nil {
 		o.hash = sha256.New()
 	}
-	fmt.Fprintf(o.hash, "%q %t %t\n", r.ID, r.HasScore(), r.Saturated)
+	fmt.Fprintf(o.hash, "%q %t %t\n", r.ID, r.HasScore(), r.Saturated == Marked)
 }
 
 // Outline returns that of the rows so far.

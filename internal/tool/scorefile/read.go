@@ -68,6 +68,19 @@ const maxLine = receipt.MaxRequestSize
 // ErrOtherKind says that a file is no file of scores.
 var ErrOtherKind = errors.New("it is neither results nor a table of scores")
 
+// An OtherTable is ErrOtherKind, for a file that begins as a table of scores does and lacks its last columns. It holds the header.
+type OtherTable []string
+
+func (OtherTable) Error() string {
+	return "it lacks the last columns of a table of scores, so it can't be compared with the receipts"
+}
+func (OtherTable) Unwrap() error { return ErrOtherKind }
+
+// Has reports whether the table has a column for each value of some outputs.
+func (t OtherTable) Has(outputs []receipt.Tensor) bool {
+	return !slices.ContainsFunc(valuesOf(Header(outputs)), func(name string) bool { return !slices.Contains(t, name) })
+}
+
 var errReshaped = errors.New("it is a table of scores whose columns or separators were changed, so it can't be compared with the receipts: keep it in another folder")
 
 // Read passes take each row of a file. It knows the kind by how the file begins, or by the name ResultsFile. It returns ErrOtherKind
@@ -134,11 +147,11 @@ func readResults(text io.Reader, take func(Row)) error {
 }
 
 func readTable(text io.Reader, take func(Row)) error {
-	table := csv.NewReader(text)
+	table := csv.NewReader(csvinput.Rows(text))
 	header, err := table.Read()
 	end := strings.Split(TableEnd, ",")[1:]
 	if err != nil || len(header) < 2+len(end) || !slices.Equal(header[len(header)-len(end):], end) { // a table of claims may begin in the same way
-		return ErrOtherKind
+		return OtherTable(header)
 	}
 	for {
 		cells, err := table.Read()
@@ -160,9 +173,10 @@ func parseRow(cells []string) (row Row, err error) {
 	mark, model := cells[len(cells)-3], cells[len(cells)-2]
 	row.ID, row.Error, row.cells = cells[1], cells[len(cells)-1], valuesOf(cells)
 	var badMark, badModel error
-	if mark != "" {
-		row.Saturated, badMark = strconv.ParseBool(mark)
-		row.Unmarked = !row.Saturated
+	if row.Saturated = Unknown; mark != "" {
+		var isMarked bool
+		isMarked, badMark = strconv.ParseBool(mark)
+		row.Saturated, row.Unmarked = markOf(&isMarked), !isMarked
 	}
 	if model != "" {
 		row.Model = new(receipt.Digest)

@@ -18,8 +18,8 @@ type Line struct {
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
 	// TopReasons is nil unless the model has reasons.
 	TopReasons []receipt.Reason `json:"top_reasons,omitzero"`
-	// Saturated is the receipt's own mark that the outputs may mean nothing. An input that was clamped does not set it.
-	Saturated bool `json:"saturated,omitzero"`
+	// Saturated does not say which value was marked, since that would say something of the claim.
+	Saturated Mark `json:"saturated,omitzero"`
 	// ModelName and Fingerprint are the request's, so that a later run can tell whether it has been changed.
 	ModelName   string          `json:"model_name,omitempty"`
 	Fingerprint *receipt.Digest `json:"fingerprint,omitempty"`

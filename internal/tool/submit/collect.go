@@ -24,6 +24,7 @@ func (r *run) runJobs(ctx context.Context, found []sentJob) error {
 	jobs, parts := make(chan sentJob, max(mostOpen, len(found))), make(chan *part, collectors-1)
 	for _, job := range found {
 		r.summary.Requests += job.Lines
+		r.summary.MarksUnknown = r.summary.MarksUnknown || job.Marked == nil
 		r.noteJob(&job.JobSubmission)
 		jobs <- job
 	}
@@ -40,7 +41,7 @@ func (r *run) runJobs(ctx context.Context, found []sentJob) error {
 		defer close(parts)
 		first := 0
 		for job := range jobs {
-			p := newPart(r, &job.JobSubmission, first)
+			p := newPart(r, job, first)
 			if !offer(ctx, parts, p) {
 				break
 			}

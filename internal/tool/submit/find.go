@@ -43,6 +43,8 @@ func FindReceipt(path, tenant, id string) (*receiptdir.Reader, *receiptdir.Entry
 	entries = slices.DeleteFunc(entries, func(e *receiptdir.Entry) bool { return e.Tenant != cmp.Or(tenant, e.Tenant) })
 	if slices.ContainsFunc(entries, func(e *receiptdir.Entry) bool { return e.ID == id }) {
 		entries = slices.DeleteFunc(entries, func(e *receiptdir.Entry) bool { return e.ID != id })
+	} else if len(entries) > 0 && unread != nil {
+		return nil, nil, fmt.Errorf("the claim was scored as %s, and perhaps in a job whose list can't be read, so give its whole ID: %w", wholeIDs(entries), unread)
 	}
 	if len(entries) == 0 {
 		return nil, nil, errors.Join(fmt.Errorf("%s holds no receipt for %q", path, id), unread)

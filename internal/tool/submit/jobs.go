@@ -149,13 +149,18 @@ func (r *run) keepJob(s *client.JobSubmission, more bool) (sentJob, error) {
 	same := known && old.Model == s.Model && old.Digest == s.Digest
 	was, _ := logproof.ReadJobAcceptance([]byte(old.Acceptance))
 	now, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
+	marked := []string{}
+	for _, id := range slices.Sorted(maps.Keys(s.Saturated)) {
+		marked = append(marked, strings.TrimPrefix(id, receipt.LineID(s.ID, "")))
+	}
 	switch {
 	case same && old.More == more && (old.Acceptance == s.Acceptance || r.logKey == nil):
+		old.Marked = marked // which an earlier release did not keep
 		return old, nil
 	case known && r.holds() && (!same || acceptedAnew(was.Origin, now.Origin, was.Time, now.Time)):
 		return old, errOtherAcceptance(JobsFile, "the job "+s.ID)
 	}
-	return r.sentJobs.add(sentJob{*s, more})
+	return r.sentJobs.add(sentJob{*s, more, marked})
 }
 
 func (r *run) noteJob(s *client.JobSubmission) {

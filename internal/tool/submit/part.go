@@ -16,17 +16,20 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
+	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // A part is one job's share of the results. It counts only once the job's last line has passed, so until then it is kept apart.
 type part struct {
-	run   *run
-	job   *client.JobSubmission
-	first int                   // is the index of its first line in the input
-	tied  *client.JobSubmission // is nil, or the job with its requests
-	sound bool                  // says that all of the folder's list passed, though it lacks some lines
+	run *run
+	job *client.JobSubmission
+	// unmarked is the mark of a result that neither its receipt nor the job marks.
+	unmarked scorefile.Mark
+	first    int                   // is the index of its first line in the input
+	tied     *client.JobSubmission // is nil, or the job with its requests
+	sound    bool                  // says that all of the folder's list passed, though it lacks some lines
 	// news gets a value when some lines have passed, and is closed when all have.
 	news chan struct{}
 
@@ -36,8 +39,16 @@ type part struct {
 	expiry  error // is set if some lines have expired
 }
 
-func newPart(r *run, job *client.JobSubmission, first int) *part {
-	return &part{run: r, job: job, first: first, news: make(chan struct{}, 1)}
+func newPart(r *run, job sentJob, first int) *part {
+	p := &part{run: r, job: &job.JobSubmission, first: first, news: make(chan struct{}, 1)}
+	if job.Marked == nil {
+		p.unmarked = scorefile.Unknown
+	}
+	p.job.Saturated = map[string]receipt.Saturations{}
+	for _, id := range job.Marked {
+		p.job.Saturated[receipt.LineID(job.ID, id)] = receipt.Saturations{receipt.SomeInput}
+	}
+	return p
 }
 
 func (p *part) explain(err error) error {
@@ -215,7 +226,7 @@ func (p *part) report(page []client.Outcome, resumed bool) error {
 			result, p.scored = &o.Result.Result, p.scored.with(o.ID)
 		}
 		index := p.first + p.summary.Verified + len(p.summary.Refusals)
-		lines[i] = p.summary.count(Line{Index: index, ID: o.ID, ModelName: p.job.ModelName}, result, resumed, o.Err)
+		lines[i] = p.summary.count(Line{Index: index, ID: o.ID, ModelName: p.job.ModelName, Saturated: p.unmarked}, result, resumed, o.Err)
 	}
 	p.advance(len(page))
 	texts, errs := make([][]byte, len(lines)+1), make([]error, len(lines))

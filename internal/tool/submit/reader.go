@@ -1,14 +1,12 @@
 package submit
 
 // A table is read by the card of one pinned version, and its derived IDs depend on that reading. So a folder keeps
-// to that version for those pins, whichever others are published later. It keeps the card too, since the tenant may lose the model.
+// to that version for those pins, whichever others are published later. It keeps the cards too, since the tenant may lose the model.
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -17,40 +15,48 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Reader returns the card by which a folder's tables have been read for these pins, or nil, and the other versions that were found to be alike.
-func Reader(dir string, pinned []receipt.Digest) (_ *receipt.Card, alike []receipt.Digest) {
+// Readers returns the cards by which a folder's tables have been read for these pins. The first gave the inputs their order.
+func Readers(dir string, pinned []receipt.Digest) (cards []*receipt.Card) {
 	path := readerFile(dir, pinned)
-	file, _ := receiptdir.ReadFile(path, receipt.MaxSize)
-	card, err := receipt.ParseCard(file)
-	if err != nil || !slices.Contains(pinned, card.Commitment()) {
-		return nil, nil
-	}
-	for _, version := range pinned {
-		if _, err := os.Stat(path + "-" + version.String()); err == nil {
-			alike = append(alike, version)
-		}
-	}
-	return card, alike
-}
-
-func (r *run) keepReader(ctx context.Context) (err error) {
-	if len(r.Only) == 0 {
+	first := readCard(path)
+	if first == nil || !slices.Contains(pinned, first.Commitment()) {
 		return nil
 	}
-	path := readerFile(r.Out, r.Config.Pinned[r.Model])
-	card, _ := Reader(r.Out, r.Config.Pinned[r.Model])
-	if card == nil {
-		if card, err = r.client.Card(ctx, r.Only[0]); err != nil {
+	for _, version := range pinned {
+		if card := readCard(path + "-" + version.String()); card != nil && card.Commitment() == version {
+			cards = append(cards, card)
+		}
+	}
+	return slices.Insert(cards, 0, first)
+}
+
+// readCard returns nil unless the file has one.
+func readCard(path string) *receipt.Card {
+	file, _ := receiptdir.ReadFile(path, receipt.MaxSize)
+	card, _ := receipt.ParseCard(file)
+	return card
+}
+
+func (r *run) keepReaders(ctx context.Context) error {
+	pinned := r.Config.Pinned[r.Model]
+	kept := Readers(r.Out, pinned)
+	for _, version := range r.ReadBy {
+		if slices.ContainsFunc(kept, func(card *receipt.Card) bool { return card.Commitment() == version }) {
+			continue
+		}
+		card, err := r.client.Card(ctx, version)
+		if err != nil {
 			return err
 		}
-		err = durable.WriteFile(path, card.Bytes())
-	}
-	if card.Commitment() == r.Only[0] { // unless another run has begun the folder meanwhile
-		for _, version := range r.Only[1:] {
-			err = cmp.Or(err, durable.WriteFile(path+"-"+version.String()))
+		path := readerFile(r.Out, pinned)
+		if kept = append(kept, card); len(kept) > 1 {
+			path += "-" + version.String()
+		}
+		if err := durable.WriteFile(path, card.Bytes()); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func readerFile(dir string, pinned []receipt.Digest) string {

@@ -69,17 +69,16 @@ func (r *run) advance(requests int) {
 // count adds a request to the summary, and completes its line.
 func (s *Summary) count(line Line, result *receipt.Result, resumed bool, err error) Line {
 	if err != nil {
-		line.ModelName, line.Fingerprint, line.Error = "", nil, ending(err)
+		line.ModelName, line.Fingerprint, line.Saturated, line.Error = "", nil, scorefile.Unmarked, ending(err)
 		if errors.Is(err, client.ErrExpired) { // which ends only a job's line
 			line.Error = client.ErrExpired.Error()
 		}
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
 		line.Tenant, line.Model, line.Outputs, line.TopReasons = result.Tenant, new(result.Model), result.Outputs, result.TopReasons
-		line.Saturated = slices.Contains(result.Saturated, receipt.Activation)
 		s.Verified++
 		if len(result.Saturated) > 0 {
-			s.Saturated[line.ID] = result.Saturated
+			line.Saturated, s.Saturated[line.ID] = scorefile.Marked, result.Saturated
 		}
 	}
 	if resumed {
@@ -96,6 +95,9 @@ func (s *Summary) add(other Summary) {
 	s.Verified, s.Resumed, s.First = s.Verified+other.Verified, s.Resumed+other.Resumed, cmp.Or(s.First, other.First)
 	s.Refusals = append(s.Refusals, other.Refusals...)
 	for id, values := range other.Saturated {
+		if len(s.Saturated[id]) > 0 { // which has the input's marks already, by name
+			values = slices.DeleteFunc(slices.Clone(values), func(v receipt.Saturation) bool { return v != receipt.Activation })
+		}
 		s.Saturated[id] = append(s.Saturated[id], values...)
 	}
 }

@@ -19,7 +19,7 @@ func (r *run) tableFile() scoreFile {
 	return scoreFile{r.Scores, "scores", scorefile.TableStart, parseTable}
 }
 
-// parseTable leaves out the column saturated, which fetch can't fill as submit does.
+// parseTable leaves out the column saturated, which a run into another folder can't fill.
 func parseTable(file io.Reader, take func(score) error) error {
 	table := csv.NewReader(file)
 	row, err := table.Read()
@@ -67,22 +67,13 @@ func (r *run) writeScores() error {
 			case !slices.Equal(own, names):
 				return fmt.Errorf("the versions' outputs differ, so they can't share a table: they are in %s", r.Results)
 			default:
-				end = []string{r.saturatedCell(line.ID), line.Model.String(), ""}
+				end = []string{line.Saturated.Cell(), line.Model.String(), ""}
 			}
 			return table.Write(slices.Concat([]string{strconv.Itoa(line.Index), line.ID}, values, end))
 		})
 		table.Flush()
 		return errors.Join(err, table.Error())
 	})
-}
-
-// saturatedCell is empty if the run can't tell: a receipt does not show that an input was clamped.
-func (r *run) saturatedCell(id string) string {
-	marked := len(r.summary.Saturated[id]) > 0
-	if !marked && r.Input == nil {
-		return ""
-	}
-	return strconv.FormatBool(marked)
 }
 
 func (r *run) eachResult(take func(Line) error) error {

@@ -20,10 +20,8 @@ func TestNoTextInTheScoresIsAFormula(t *testing.T) {
 	r := &run{Job: Job{Results: filepath.Join(dir, scorefile.ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
 		{Index: 0, ID: "a", Error: "it failed"},
 		{Index: 1, ID: "b", Model: model, Outputs: outputs(" =1+1", -0.5, float64(float32(0.1)))},
-		{Index: 2, ID: "c", Model: model, Outputs: outputs("São, \"Paulo\"", 3, math.NaN())},
+		{Index: 2, ID: "c", Model: model, Outputs: outputs("São, \"Paulo\"", 3, math.NaN()), Saturated: scorefile.Marked},
 	}}
-	r.Input = strings.NewReader("")
-	r.summary.Saturated = map[string]receipt.Saturations{"c": {receipt.Activation}}
 	for _, step := range []func() error{r.writeResults, r.writeScores, r.writeResults, r.writeScores} {
 		if err := step(); err != nil {
 			t.Fatal(err)
@@ -40,10 +38,9 @@ func TestFetchedScoresCallNoClaimUnsaturated(t *testing.T) {
 	dir, model := t.TempDir(), &receipt.Digest{}
 	outputs := []receipt.Tensor{{Name: "p", Datatype: "FP32", Data: []float64{1}}}
 	r := &run{Job: Job{Results: filepath.Join(dir, scorefile.ResultsFile), Scores: filepath.Join(dir, "scores.csv")}, lines: []Line{
-		{Index: 0, ID: "a", Model: model, Outputs: outputs},
-		{Index: 1, ID: "b", Model: model, Outputs: outputs},
+		{Index: 0, ID: "a", Model: model, Outputs: outputs, Saturated: scorefile.Unknown},
+		{Index: 1, ID: "b", Model: model, Outputs: outputs, Saturated: scorefile.Marked},
 	}}
-	r.summary.Saturated = map[string]receipt.Saturations{"b": {receipt.Activation}}
 	if err := errors.Join(r.writeResults(), r.writeScores()); err != nil {
 		t.Fatal(err)
 	}

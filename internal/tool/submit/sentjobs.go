@@ -27,6 +27,9 @@ type sentJob struct {
 	client.JobSubmission
 	// More says that the input goes on in the next job.
 	More bool `json:"more,omitempty"`
+	// Marked has the own IDs of the lines whose inputs are marked, since fetch has no claims to look at. Like the results, it does not
+	// say which value is. It is nil, and not empty, if they are not known.
+	Marked []string `json:"marked,omitzero"`
 }
 
 // sentJobs keeps a folder's JobsFile, to which lines are only added.

@@ -70,8 +70,9 @@ type Job struct {
 	// Model names the model of the requests that don't.
 	Model string
 	// Only, if not empty, are the only pinned versions of Model that may score the input. Unlike the pins, it changes no derived ID.
-	// The input was read by the first one's card.
 	Only []receipt.Digest
+	// ReadBy are the versions whose cards the input was read by, which the folder keeps. The first one's gave the inputs their order.
+	ReadBy []receipt.Digest
 	// Out is the folder of receipts. Neither claims nor salts are written to it.
 	Out string
 	// Results is the file that gets a Line for each request. The default is results.jsonl in Out.
@@ -108,8 +109,10 @@ type Summary struct {
 	// the results, they give the gateway's own words, which may quote the claim.
 	Refusals []Line `json:"refusals,omitempty"`
 	// Saturated maps an ID to the values of its claim that the model clamped. The results
-	// leave them out, since they say something of the claim.
+	// only mark the ID, since the values say something of the claim.
 	Saturated map[string]receipt.Saturations `json:"saturated,omitempty"`
+	// MarksUnknown says that the run had neither the claims nor their marks, so Saturated has only the receipts' own.
+	MarksUnknown bool `json:"marks_unknown,omitempty"`
 	// Results is the file of results, once it has been written.
 	Results string `json:"results,omitempty"`
 	// Undated says what failed, if the run could not ask for the witnesses' dates.
@@ -210,7 +213,7 @@ func (r *run) run(ctx context.Context) (err error) {
 			r.date(ctx)
 		}
 	}()
-	if err := r.keepReader(ctx); err != nil {
+	if err := r.keepReaders(ctx); err != nil {
 		return err
 	}
 	if r.Name != "" {

@@ -163,8 +163,9 @@ type Mark struct {
 // Marks are all of them.
 var Marks = []Mark{
 	{func(s receipt.Saturation) bool { return !s.Unknown }, "has a category that the model doesn't know at %v; it was scored as none of them"},
-	{func(s receipt.Saturation) bool { return s.Unknown || s == receipt.Activation }, "is outside the model's range at %v; the model saw the nearest value inside it"},
+	{func(s receipt.Saturation) bool { return s.Unknown || s.Index < 0 }, "is outside the model's range at %v; the model saw the nearest value inside it"},
 	{func(s receipt.Saturation) bool { return s != receipt.Activation }, "is marked at %v, so its outputs may mean nothing: a value overflowed or is undefined, as after a missing input"},
+	{func(s receipt.Saturation) bool { return s != receipt.SomeInput }, "was marked at %v when it was sent, so its outputs may mean nothing"},
 }
 
 // Warning names those of a request's values that have the mark. It is empty if none has.
