@@ -272,8 +272,8 @@ check-importer: .venv/installed build
 # Other libraries' data frames. They stay out of .venv, since pandas changes its ways beside pyarrow.
 check-frames: .venv/installed build
 	.venv/bin/pip install --quiet --disable-pip-version-check --no-deps --upgrade --target .cache/frames \
-		pyarrow==27.0.0 polars==2.2.0 polars-runtime-32==2.2.0 xarray==2026.9.0
-	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests:.cache/frames .venv/bin/python -B -m unittest other_frames test_labels test_frames
+		duckdb==2.0.1 pyarrow==27.0.0 polars==2.2.0 polars-runtime-32==2.2.0 xarray==2026.9.0
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests:.cache/frames .venv/bin/python -B -m unittest other_frames test_labels test_frames test_table_cases
 
 # Fitted models of each library, with many options, against their own predict. make test takes a few, and none of CatBoost.
 check-fitted: .venv/installed build

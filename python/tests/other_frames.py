@@ -6,6 +6,7 @@ import unittest
 import uuid
 from pathlib import Path
 
+import duckdb
 import narwhals
 import numpy as np
 import onnx
@@ -18,6 +19,7 @@ from skl2onnx import to_onnx
 from sklearn.linear_model import Ridge
 
 import sliceproof
+import table_cases
 from sliceproof._labels import frame_ids
 from test_frames import port, read
 from test_labels import FRAME, PORTS
@@ -31,6 +33,13 @@ def tables(table: pa.Table) -> list[object]:
 
 
 class TestOtherFrames(unittest.TestCase):
+    def test_the_cases_that_go_reads_too(self) -> None:
+        for case in table_cases.CASES:
+            table = pa.table({case["name"]: table_cases.of_arrow(case["type"], case["values"])})
+            frames = {"arrow": table, "pandas on arrow": table.to_pandas(types_mapper=pd.ArrowDtype), "polars": polars.DataFrame(table)}
+            for library, frame in (frames | {"duckdb": duckdb.from_arrow(table).to_arrow_table()}).items():
+                table_cases.check(self, case, library, frame)
+
     def test_columns_and_ids_go_by_name(self) -> None:
         array = xarray.DataArray(FRAME.set_index("id"))
         structs = pa.array(FRAME.to_dict("records"))
@@ -57,10 +66,11 @@ class TestOtherFrames(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "swap_dims"):
             read(PORTS, {"x": [xarray.DataArray([1.0, 2.0], dims="feature", coords=names)]})
 
-    def test_a_range_of_ids_survives_a_file(self) -> None:
+    def test_a_range_of_ids_is_refused_since_sorting_keeps_it(self) -> None:
         table = pq.read_table(io.BytesIO(FRAME.drop(columns="id").set_axis(pd.RangeIndex(1, 4, name="id")).to_parquet()))
-        for inputs in table, {"x": table}, narwhals.from_native(table), table.to_batches()[0]:
-            self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
+        for inputs in table, {"x": table}, narwhals.from_native(table), table.to_batches()[0], table.take([2, 1, 0]):
+            with self.assertRaisesRegex(ValueError, "stored only as a range"):
+                frame_ids(inputs, None, lambda: PORTS)
         with self.assertRaisesRegex(ValueError, "does not fit"):
             frame_ids(table.slice(1), None, lambda: PORTS)
 

@@ -43,6 +43,23 @@ class TestCategoryColumns(unittest.TestCase):
         scores = sliceproof.run(self.model, self.claims.assign(f0=self.claims.f0.cat.codes), columns=["f0", "f1"])
         np.testing.assert_allclose(scores["variable"].ravel(), trees.predict(self.claims), atol=1e-4)
 
+    def test_a_text_is_taken_for_codes_only_if_the_user_says_so(self) -> None:
+        trees = xgboost.XGBRegressor(n_estimators=5, max_depth=3, enable_categorical=True, n_jobs=1).fit(self.claims, self.risk)
+        onnx.save(onnxmltools.convert_xgboost(trees, initial_types=[("X", FloatTensorType([None, 2]))]), self.model)
+        self.claims.assign(f0=self.claims.f0.cat.codes).to_csv(table := self.folder / "claims.csv", index=False)
+        given = [str(self.model), "--columns=f0,f1", f"--requests={table}"]
+        for command in ["model", "run"], ["prove", "--tenant=a", f"--out={self.folder / 'out'}"]:
+            self.assertRegex(sliceproof._program.run([*command, *given], {})["error"], "value 1 of .X. as a category's code.*--codes")
+        results = sliceproof._program.run(["model", "run", "--codes", *given], {})["results"]
+        np.testing.assert_allclose([result["outputs"][0]["data"][0] for result in results], trees.predict(self.claims), atol=1e-4)
+
+    def test_a_model_that_was_fitted_on_codes_takes_no_values(self) -> None:
+        codes = self.claims.assign(f0=self.claims.f0.cat.codes)
+        trees = xgboost.XGBRegressor(n_estimators=5, max_depth=3, enable_categorical=True, feature_types=["c", "q"], n_jobs=1).fit(codes, self.risk)
+        sliceproof.prepare(trees, codes, self.prepared, quiet=True)
+        with self.assertRaisesRegex(TypeError, "'f0' " + REFUSAL):
+            sliceproof.run(self.prepared, self.claims)
+
     def test_an_encoder_takes_the_values_of_its_own_column(self) -> None:
         for last in ensemble.GradientBoostingRegressor(n_estimators=5), linear_model.Ridge():
             encoder = compose.make_column_transformer((preprocessing.OneHotEncoder(sparse_output=False), ["f0"]), remainder="passthrough")

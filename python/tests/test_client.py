@@ -60,8 +60,15 @@ class TestClient(unittest.TestCase):
         folder = self.enterContext(tempfile.TemporaryDirectory())
         with self.assertWarnsRegex(UserWarning, "1 of 1 claims"):
             client.submit({"claim": x[:1] * 1e6}, job="clamped", receipts=folder)
+        with self.assertWarnsRegex(UserWarning, "1 of 1 claims"):
+            self.assertEqual(client.job("clamped", receipts=folder).scores().saturated, {"clamped.0/0": [("", -2)]})
         with self.assertWarnsRegex(UserWarning, "only the receipts' own marks"):
-            client.job("clamped", receipts=folder).scores()
+            client.job("clamped").scores()
+
+    def test_whole_numbers_can_be_sent_again(self) -> None:
+        claims = {"claim": np.ones((2, x.shape[1]), int)}
+        first, again = (client.score(claims, ids=["whole-1", "whole-2"]) for _ in range(2))
+        np.testing.assert_array_equal(again["score"], first["score"])
 
     def test_a_job_keeps_its_receipts(self):
         with tempfile.TemporaryDirectory() as folder:

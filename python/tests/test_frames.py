@@ -17,8 +17,9 @@ from sklearn import compose, ensemble, pipeline, preprocessing
 
 import sliceproof
 from sliceproof._columns import write_columns
+from sliceproof._inputs import check_inputs
 from sliceproof._labels import frame_ids
-from sliceproof._tensors import Inputs, Ports, check_inputs, write_requests
+from sliceproof._tensors import Inputs, Ports, write_requests
 
 
 def port(name: str, datatype: str = "FP32", width: int = 1, **more: object) -> dict[str, object]:
@@ -26,7 +27,7 @@ def port(name: str, datatype: str = "FP32", width: int = 1, **more: object) -> d
 
 
 def read(ports: Ports, inputs: Inputs, in_order: bool = False) -> dict[str, list[object]]:
-    return {name: array.ravel().tolist() for name, array in check_inputs(inputs, False, lambda: ports, in_order)[0].items()}
+    return {name: array.ravel().tolist() for name, array in check_inputs(inputs, ports, in_order)[0].items()}
 
 
 def row(**columns: object) -> pd.DataFrame:
@@ -68,7 +69,7 @@ class TestColumns(unittest.TestCase):
     def test_a_frames_requests_are_the_same_by_either_pinned_card(self) -> None:
         client, sent = sliceproof.Client(gateways=[], tenant="a", token="", model="m", commitments=["1", "2"]), []
         for ports in [port("a"), port("b")], [port("b"), port("a")]:
-            with mock.patch.object(sliceproof.Client, "_describe", return_value={"inputs": ports, "versions": []}):
+            with mock.patch.object(sliceproof.Client, "_describe", return_value={"each": [ports], "versions": ["1"], "begun": False}):
                 client._send(lambda _, file: sent.append(file.read()), write_requests, row(a=1.0, b=2.0), None, None, False, None, None)
         self.assertEqual(*sent)
 

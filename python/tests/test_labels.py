@@ -111,11 +111,12 @@ class TestLabels(unittest.TestCase):
             self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
         self.assertEqual(read(PORTS, {"x": [ArrowTable(days=[7.0], amount=[10.0])]}), {"x": [10, 7]})
 
-    def test_a_table_of_arrow_keeps_the_ids_that_pandas_saved_as_a_range(self) -> None:
+    def test_a_table_of_arrow_gives_no_ids_that_pandas_saved_as_a_range(self) -> None:
         table = ArrowTable(days=FRAME["days"].to_numpy(), amount=FRAME["amount"].to_numpy())
         table.schema.pandas_metadata = {"index_columns": [{"kind": "range", "name": "id", "start": 1, "stop": 4, "step": 1}]}
         for inputs in table, {"x": table}:
-            self.assertEqual(frame_ids(inputs, None, lambda: PORTS), [1, 2, 3])
+            with self.assertRaisesRegex(ValueError, "stored only as a range"):
+                frame_ids(inputs, None, lambda: PORTS)
         table.num_rows = 2
         with self.assertRaisesRegex(ValueError, "does not fit the table's 2 rows"):
             frame_ids(table, None, lambda: PORTS)

@@ -2,6 +2,7 @@
 
 import datetime
 import numbers
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,8 @@ def spelled(value: Any) -> Any:
         return str(value)
     if isinstance(value, (float, np.floating)):
         return np.format_float_positional(float(value), trim="-")
+    if isinstance(value, Decimal):
+        return f"{value:f}"
     if isinstance(value, datetime.datetime):
         time = value.astimezone(datetime.timezone.utc) if value.tzinfo else value
         text = time.date().isoformat() + f" {time:%H:%M:%S.%f}".rstrip("0").rstrip(".")

@@ -2,7 +2,7 @@
 
 XGBoost and LightGBM are trained on such a column's codes, and scikit-learn's encoders on its values. An exported file takes plain
 numbers either way, so a zone 7 whose code is 6 would be scored as another zone, with no mark. So the values are taken only where
-the model looks them up in a list of categories. Package csvinput has the same rule for Parquet files.
+the model looks them up, as they are, in a list of categories. Package csvinput has the same rule for Parquet files.
 """
 
 import math

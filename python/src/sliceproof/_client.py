@@ -8,17 +8,18 @@ import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
-from functools import cache
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
+from ._inputs import check_for_each, is_plain
 from ._labels import frame_ids
 from ._program import Error, Refused, run
 from ._scores import Scores, open_folder
-from ._tensors import Arrays, Inputs, Shapes, check_id, check_inputs, warn_if_saturated, with_shapes, write_pages, write_requests
+from ._tensors import Arrays, Inputs, check_id, warn_if_saturated, write_pages, write_requests
 
 
 T = TypeVar("T")
+_SOME_INPUT = -2  # the index of a mark that a folder has kept, which names no value
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,14 +39,13 @@ class Client:
     salt_key: str | os.PathLike[str] | None = None
     #: The cluster's ``log_key``, and after commas any retired ones. With it, each result must be in the network's transparency log.
     log_key: str | None = None
-    #: Whether float64 arrays are sent as they are, for a model that takes doubles. Otherwise all floats go as float32.
-    #: That keeps a double's precision, whose effect on scores was not measured. It is off because most models take float32,
-    #: and NumPy makes float64 unasked. Turn it on if the model's card has an FP64 input. See journal/trees.md.
+    #: Changes nothing, since each input gets the type that the model's card gives it.
     doubles: bool = False
     #: Has each request proved as if it had at least this length, so that its receipt shows less of its own.
     least_length: int = 0
+    # What _describe last learned. A card never changes.
+    _described: dict[str, Any] = field(default_factory=dict, init=False, repr=False, compare=False)
 
-    # doubles is Client.doubles, which says why it is off and when to turn it on.
     @classmethod
     def from_cluster(
         cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False, least_length: int = 0
@@ -95,7 +95,7 @@ class Client:
 
         def attempt(flags: list[str], requests: IO[str]) -> Scores:
             with open_folder(receipts, accept_new_log) as folder:
-                return folder.scores(self._call(["submit", "-", *flags, *folder.flags], progress, requests), stacklevel=7)
+                return folder.scores(self._call(["submit", "-", *flags, *folder.flags], progress, requests), stacklevel=5)
 
         return self._send(attempt, write_requests, inputs, ids, salts, columns_in_order, service_class, receipts)
 
@@ -126,7 +126,7 @@ class Client:
             with open_folder(receipts, accept_new_log) as folder:
                 answer = self._call(["submit", "-", "--format=arrays", f"--job={job}", "--detach", "--read-first=0", *due, *flags, *folder.flags], progress, requests)
                 marked = answer.get("saturated", {}).values()
-                warn_if_saturated(f"{len(marked)} of {answer['requests']} claims have", marked, 6, ": see the saturated of this job's scores")
+                warn_if_saturated(f"{len(marked)} of {answer['requests']} claims have", marked, 4, ": see the saturated of this job's scores")
                 return Job(self, job, receipts, folder.jobs.read_text(encoding="utf-8"), answer.get("saturated", {}))
 
         return self._send(attempt, write_pages, inputs, ids, salts, columns_in_order, service_class, receipts)
@@ -138,7 +138,7 @@ class Client:
     def _send(
         self,
         attempt: Callable[[list[str], IO[str]], T],
-        write: Callable[[IO[str], Arrays, Shapes, int, Sequence[str | int] | None, Sequence[bytes] | None], None],
+        write: Callable[[IO[str], Arrays, int, Sequence[str | int] | None, Sequence[bytes] | None], None],
         inputs: Inputs,
         ids: Sequence[str | int] | None,
         salts: Sequence[bytes] | None,
@@ -146,23 +146,23 @@ class Client:
         service_class: str | None,
         receipts: str | os.PathLike[str] | None,
     ) -> T:
-        described = cache(lambda: self._describe(receipts))
-        arrays, count = check_inputs(inputs, self.doubles, lambda: described()["inputs"], columns_in_order)
-        ids = frame_ids(inputs, ids, lambda: described()["inputs"])
-        if not isinstance(inputs, Mapping) and len(set(_several(self.commitments))) > 1:
+        pins, described = set(_several(self.commitments)), self._describe(receipts)
+        versions = dict(zip(described["versions"], described["each"]))
+        arrays, count, alike = check_for_each(inputs, versions, columns_in_order, described["begun"])
+        ids = frame_ids(inputs, ids, lambda: versions[alike[0]])
+        if not isinstance(inputs, Mapping) and len(pins) > 1:
             arrays = dict(sorted(arrays.items()))  # or the derived IDs would depend on which version has been published
-        # Inputs that were read by a card may go only to the versions that are known to read them alike.
-        only = described()["versions"] if described.cache_info().currsize else []
-        flags = [*self._flags(), *self._key_flags(), f"--least-length={self.least_length}", f"--service-class={service_class or ''}", *(f"--only={version}" for version in only)]
-
-        def shaped(shapes: Shapes) -> T:
-            # The requests' file has no name, so not even a kill leaves claims on the disk.
-            with tempfile.TemporaryFile("w+") as requests:
-                write(requests, arrays, shapes, count, ids, salts)
-                requests.seek(0)
-                return attempt(flags, requests)
-
-        return with_shapes(shaped, arrays, lambda: described()["inputs"])
+        flags = [*self._flags(), *self._key_flags(), f"--least-length={self.least_length}", f"--service-class={service_class or ''}"]
+        # Inputs whose meaning came from a card may go only to the versions that are known to read them alike.
+        if len(alike) < len(pins) and not is_plain(inputs):
+            flags += [f"--only={version}" for version in alike]
+        if receipts is not None:
+            flags += [f"--read-by={version}" for version in alike]
+        # The requests' file has no name, so not even a kill leaves claims on the disk.
+        with tempfile.TemporaryFile("w+") as requests:
+            write(requests, arrays, count, ids, salts)
+            requests.seek(0)
+            return attempt(flags, requests)
 
     def _call(self, args: list[str], progress: bool, stdin: IO[str] | None = None) -> dict[str, Any]:
         """Raises the command's error, unless that concerns only some of its results."""
@@ -180,9 +180,16 @@ class Client:
         return bytes.fromhex(answer["salt"])
 
     def _describe(self, receipts: str | os.PathLike[str] | None) -> dict[str, Any]:
-        """Asks the network for the "inputs" of the pinned versions, which must be the same, and for the "versions" that it has."""
+        """Returns the pinned "versions" that the network has, the inputs of "each", and whether the folder has been "begun"."""
+        pins = _several(self.commitments)
+        is_lasting = receipts is None or len(pins) == 1  # since a folder decides which of several versions comes first
+        if is_lasting and self._described.get("versions") == list(pins):
+            return self._described
         folder = [] if receipts is None else [f"--out={os.fspath(receipts)}"]
-        return self._call(["model", "inputs", *folder, *_several(self.commitments)], False)
+        described = self._call(["model", "inputs", "--each", *folder, *pins], False)
+        if is_lasting:
+            self._described.update(described)
+        return described
 
     def _flags(self) -> list[str]:
         flags = [f"--name={self.model}"]
@@ -234,10 +241,10 @@ class Job:
             if answer.get("untied"):
                 warnings.warn(f"the job {self.name} was not sent from this folder, so only the operator says that these are all of its rows", stacklevel=2)
             marked = answer.setdefault("saturated", {})
-            if self._saturated is None:
+            if answer.get("marks_unknown"):
                 warnings.warn(f"the job {self.name} has no rows to look at, so its saturated has only the receipts' own marks", stacklevel=2)
             for id, values in (self._saturated or {}).items():
-                marked[id] = values + marked.get(id, [])
+                marked[id] = values + [value for value in marked.get(id, []) if value["index"] != _SOME_INPUT]
             return folder.scores(answer, stacklevel=3)
 
 

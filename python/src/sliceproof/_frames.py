@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from ._bound import spelled
 from ._categories import resolved
+from ._objects import Null
 from ._ragged import of_claims, ragged
 
 #: One of a model's inputs as its card lists it, with a "name", a "datatype" and a "shape".
@@ -70,7 +71,7 @@ def _from_lists(frame: Any, labels: list[Any], port: Port) -> NDArray[Any]:
         columns.append(ragged(what, frame[label], partial(convert, what, port=port, column=i if "columns" in port else None)))
     position = port["shape"][port["shape"].index(-1) + 1 :]
     for row, lists in enumerate(zip(*columns, strict=True)):
-        if len({len(each) for each in lists}) > 1 or sum(each[0].size for each in lists) != _width(port):
+        if len({len(each) for each in lists}) > 1 or sum(each[:1].size for each in lists) != _width(port):
             raise ValueError(f"in row {row}, the columns {_brief(labels)} must have equally long lists, with {_width(port)} values in all at each position")
     return of_claims([np.stack(lists, 1).reshape(-1, *position) for lists in zip(*columns, strict=True)])
 
@@ -155,8 +156,12 @@ def _is_missing(value: Any) -> bool:
         return True
 
 
+def _is_nan(value: Any) -> bool:
+    return isinstance(value, numbers.Real) and not isinstance(value, Null) and _is_missing(value)
+
+
 def text_of_gap(value: Any) -> str | None:
-    return NONE_TEXT if value is None else NAN_TEXT if isinstance(value, numbers.Real) and _is_missing(value) else None
+    return NONE_TEXT if value is None else NAN_TEXT if _is_nan(value) else None
 
 
 def _filled(what: str, texts: NDArray[Any], gaps: NDArray[Any], missing: list[str | None]) -> NDArray[Any]:
@@ -178,6 +183,8 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
     given = resolved(given, encoded if column is None else [encoded[column]])
     if given.dtype.kind in "mM" and np.isnat(given).all():
         given = np.full(given.shape, np.nan)
+    if datatype == "BYTES" and set(map(type, given.flat)) <= {str}:
+        return given
     if given.dtype.kind == "O":
         kinds = str if datatype == "BYTES" else (numbers.Real, Decimal, np.bool_)
         gaps = np.vectorize(_is_missing, [bool])(given)
@@ -188,7 +195,7 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
             for text in {NONE_TEXT, NAN_TEXT}.intersection(port.get("vocabulary", ()) if gaps.any() else ()):
                 is_listed = np.vectorize(text_of_gap, [object])(given) == text
                 given, gaps = np.where(is_listed, text, given), gaps & ~is_listed
-            is_nan = gaps & np.vectorize(lambda value: isinstance(value, numbers.Real), [bool])(given)
+            is_nan = np.vectorize(_is_nan, [bool])(given)
             for some, texts in (is_nan, port.get("nan")), (gaps & ~is_nan, port.get("missing")):
                 missing = texts or [""] * _width(port)
                 given = _filled(what, given, some, missing if column is None else [missing[column]])
@@ -197,7 +204,8 @@ def convert(what: str, values: Any, port: Port, column: int | None = None) -> ND
     if given.dtype.kind not in "fiub":
         raise TypeError(f"{what} is {given.dtype}, and the model takes numbers there")
     with np.errstate(over="ignore", invalid="ignore"):
-        converted = given.astype(DTYPES[datatype])
+        # A request's numbers are doubles, and an integer beyond 2^53 rounds otherwise if it skips that step.
+        converted = (given.astype(np.float64) if given.dtype.kind in "iu" and datatype == "FP32" else given).astype(DTYPES[datatype], copy=False)
     if converted.dtype.kind != "f" and (converted != given).any():
         wrong = given[converted != given][0]
         raise ValueError(f"{what} has {'a missing value' if np.isnan(wrong) else wrong}, which is not a value of type {datatype}")

@@ -7,14 +7,14 @@ import tempfile
 import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cache
 from pathlib import Path
 from typing import Any
 
 from . import _program
+from ._inputs import check_inputs
 from ._labels import frame_ids
 from ._program import Refused
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, stack, top_reasons, warn_if_saturated, with_shapes, write_requests
+from ._tensors import Arrays, Inputs, Ports, stack, top_reasons, warn_if_saturated, write_requests
 
 File = str | os.PathLike[str]
 
@@ -117,25 +117,16 @@ def publish(
     return str(answer["commitment"])
 
 
-# doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take
-# float32. Turn it on if the model has an FP64 input. See journal/trees.md. columns_in_order is as for Client.score.
+# columns_in_order and doubles are as for a Client.
 def run(
     model: File, inputs: Inputs, *, columns: Sequence[str] | None = None, columns_in_order: bool = False, doubles: bool = False
 ) -> Outputs:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
-
-    @cache
-    def ports() -> Ports:
-        return _ports(model, columns)
-
-    def attempt(shapes: Shapes) -> dict[str, Any]:
-        with tempfile.NamedTemporaryFile("w") as requests:
-            write_requests(requests, arrays, shapes, count, None, None)
-            requests.flush()
-            return _answer_for_rows(["model", "run", *_naming(columns)], model, requests.name)
-
-    arrays, count = check_inputs(inputs, doubles, ports, columns_in_order)
-    results = with_shapes(attempt, arrays, ports)["results"]
+    arrays, count = check_inputs(inputs, _ports(model, columns), columns_in_order)
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, arrays, count, None, None)
+        requests.flush()
+        results = _answer_for_rows(["model", "run", *_naming(columns)], model, requests.name)["results"]
     outputs = Outputs(stack([result["outputs"] for result in results]))
     outputs.marked = _marked([result.get("saturated", []) for result in results])
     outputs.top_reasons = [top_reasons(result) for result in results]
@@ -166,24 +157,17 @@ def prove(
     """Proves each row of the inputs on this machine, and writes a receipt for each into the folder ``out``.
 
     Give it all the rows at once: they share one proof, so a thousand cost little more than one.
-    Without ``ids``, or a data frame's ``id``, a row's ID is its number. ``doubles`` is as for a Client.
+    Without ``ids``, or a data frame's ``id``, a row's ID is its number.
     """
-
-    @cache
-    def ports() -> Ports:
-        return _ports(model, columns)
-
-    def attempt(shapes: Shapes) -> dict[str, Any]:
-        with tempfile.NamedTemporaryFile("w") as requests:
-            write_requests(requests, arrays, shapes, count, ids, salts)
-            requests.flush()
-            args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}", *_naming(columns)]
-            return _answer_for_rows(args, model, requests.name, progress)
-
-    arrays, count = check_inputs(inputs, doubles, ports, columns_in_order)
-    ids = frame_ids(inputs, ids, ports)
+    ports = _ports(model, columns)
+    arrays, count = check_inputs(inputs, ports, columns_in_order)
+    ids = frame_ids(inputs, ids, lambda: ports)
     salts = [secrets.token_bytes(16) for _ in range(count)]
-    answer = with_shapes(attempt, arrays, ports)
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, arrays, count, ids, salts)
+        requests.flush()
+        args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}", *_naming(columns)]
+        answer = _answer_for_rows(args, model, requests.name, progress)
     marked = _marked([answer.get("saturated", {}).get(str(name), []) for name in (range(count) if ids is None else ids)])
     if answer["replaced_receipts"]:
         warnings.warn(f"{out} already had receipts, and those with the same numbers were replaced", stacklevel=2)

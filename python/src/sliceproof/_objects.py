@@ -17,8 +17,16 @@ from numpy.typing import NDArray
 
 from ._categories import categories
 
+
+class Null(float):
+    """A null of Arrow or Polars. It is the gap that training saw, as in a Parquet file, whereas a model may tell None from NaN."""
+
+
+NULL = Null("nan")
+
 #: These have no labels. A subclass of one may.
 _LISTS = list, tuple, deque, range, array.array
+_PLAIN = {bool, int, float, str}
 #: Nor have these, by package and class.
 _ARRAYS = {
     ("numpy", "ndarray"), ("builtins", "memoryview"), ("torch", "Tensor"), ("jax", "Array"), ("jaxlib", "ArrayImpl"),
@@ -61,8 +69,11 @@ class _Range:
         return self.rows
 
     def get_level_values(self, name: str) -> list[int]:
+        advice = "give ids=, or save it as a column, as to_parquet(index=True) does"
         if len(self.values) != self.rows:
-            raise ValueError(f"the index {name!r} does not fit the table's {self.rows} rows: give ids=, or save it as a column, as to_parquet(index=True) does")
+            raise ValueError(f"the index {name!r} does not fit the table's {self.rows} rows: {advice}")
+        if self.rows > 1:
+            raise ValueError(f"the index {name!r} is stored only as a range, which stays as it was if the rows are sorted: {advice}")
         return list(self.values)
 
 
@@ -132,7 +143,7 @@ def _arrow_table(table: Any) -> Table:
         if unknown := (table.schema.field(at).metadata or {}).get(b"ARROW:extension:name"):
             _check_type(label, f"extension<{unknown.decode()}>")
         # Parquet gives a categorical column of numbers back as a plain one, and only the metadata tells.
-        return categories(label, columns[at].to_pylist()) if label in categorical else _column(label, columns[at])
+        return categories(label, _nulls(columns[at].to_pylist())) if label in categorical else _column(label, columns[at])
 
     of_pandas = table.schema.pandas_metadata or {}
     categorical = {column["field_name"] for column in of_pandas.get("columns", []) if column["pandas_type"] == "categorical"}
@@ -154,6 +165,15 @@ def _is_categorical(datatype: Any) -> bool:
     return str(datatype) == "category" or "dictionary<" in str(datatype)
 
 
+def _nulls(values: Any) -> Any:
+    """Puts NULL in place of each None, at any depth."""
+    if isinstance(values, dict):  # a struct
+        return {name: _nulls(value) for name, value in values.items()}
+    if isinstance(values, list):
+        return values if set(map(type, values)) <= _PLAIN else list(map(_nulls, values))
+    return NULL if values is None else values
+
+
 def _column(name: Any, values: Any) -> Any:
     """Returns a column of pandas, Arrow or Polars, or an object with no labels, as NumPy may read it. Only plain numbers stay as they are stored."""
     if hasattr(values, "iloc") or _is(values, {("pandas", "Index"), ("pandas", "ExtensionArray")}):
@@ -163,14 +183,17 @@ def _column(name: Any, values: Any) -> Any:
     if hasattr(values, "to_pylist") and hasattr(values, "type"):  # of Arrow
         _check_type(name, values.type)
         if _is_categorical(values.type):
-            return categories(name, values.to_pylist())
-        if re.fullmatch(r"(half)?float|double", str(values.type)) or re.fullmatch(r"bool|u?int\d+", str(values.type)) and not values.null_count:
+            return categories(name, _nulls(values.to_pylist()))
+        # A column of strings that are all missing is often saved as floats.
+        is_floats = re.fullmatch(r"(half)?float|double", str(values.type)) and values.null_count < len(values)
+        if is_floats or re.fullmatch(r"bool|u?int\d+", str(values.type)) and not values.null_count:
             return np.asarray(values)
-        return values.to_pylist()
+        return _nulls(values.to_pylist())
     if _is(values, {("polars", "Series")}):
         _check_type(name, values.dtype)
         stored = values.dtype.inner if hasattr(values.dtype, "size") else values.dtype
-        return np.asarray(values) if stored.is_float() or stored.is_integer() and not values.null_count() else values.to_list()
+        is_floats = stored.is_float() and values.null_count() < len(values)
+        return np.asarray(values) if is_floats or stored.is_integer() and not values.null_count() else _nulls(values.to_list())
     if type(values) in _LISTS:
         return values
     if not _is(values, _ARRAYS) and not _is_single(values):
@@ -217,8 +240,8 @@ class _Claims:
 
     def part(self, values: Any) -> Any:
         """Returns a claim, or a part of one: a Table if it is one labelled row, and otherwise its values."""
-        if type(values) is np.ndarray:
-            return values
+        if type(values) is np.ndarray:  # Beside an array of numbers, NumPy would make integers of nanoseconds.
+            return np.fromiter(values.flat, object).reshape(values.shape) if values.dtype.kind in "mM" else values
         if type(values) not in _LISTS:
             values = native(_indexed_by_names(values))
             if not _is_numbered(values) and (row := _row(self.name, values)) is not None:
@@ -240,6 +263,22 @@ class _Claims:
         if len(rows.columns) > 1 and not self.in_order:
             raise ValueError(f"each claim of {self.name!r} has several labelled rows, whose order can't be checked: if it is the model's, give columns_in_order=True")
         return np.asarray(rows)
+
+
+def listed(what: str, values: Any) -> Any:
+    """Returns a claim that varies in length, or a part of one, as lists. Only plain numbers and strings lose their NumPy types."""
+    if type(values) in _LISTS:
+        return values if set(map(type, values)) <= _PLAIN else [listed(what, value) for value in values]
+    values = native(values)
+    is_labelled = type(values) is not np.ndarray and not _is_single(values) and not _is_numbered(values) and _row(what, values) is not None
+    if is_labelled or getattr(getattr(values, "dtype", None), "names", None):
+        raise TypeError(f"{what} has positions with labels, which can't be matched there: give a data frame with a column of lists for each label")
+    if _is_single(values):
+        return values
+    if type(values := _column(what, values)) in _LISTS:
+        return listed(what, values)
+    array = np.asarray(values)
+    return array.tolist() if array.dtype.kind in "fiubU" else listed(what, list(array) if array.ndim else array[()])
 
 
 def _is_holder(values: Any) -> bool:

@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._objects import listed
+
 
 def is_ragged(array: NDArray[Any]) -> bool:
     return array.dtype.kind == "O" and array.ndim == 1 and isinstance(array[0], np.ndarray)
@@ -17,8 +19,8 @@ def ragged(what: str, claims: Iterable[Any], convert: Callable[[Any], NDArray[An
     for row, claim in enumerate(claims):
         if isinstance(claim, (str, bytes, dict)) or hasattr(claim, "columns") or not hasattr(claim, "__len__") or len(claim) == 0:
             raise ValueError(f"{what} must have a list or an array of one or more positions for each claim, and row {row} has {claim!r:.40}")
-        lists.append(claim.tolist() if hasattr(claim, "tolist") else claim)
-    positions = convert([item.tolist() if hasattr(item, "tolist") else item for claim in lists for item in claim])
+        lists.append(listed(what, claim))
+    positions = convert([item for claim in lists for item in claim])
     return of_claims(np.split(positions, np.cumsum([len(claim) for claim in lists[:-1]], dtype=int)))
 
 

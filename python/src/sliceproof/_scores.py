@@ -25,6 +25,7 @@ class Scores:
     #: The version that scored each claim.
     commitments: list[str]
     #: By ID, the values that lay outside the model's range and were clamped, or are unknown categories, as an input's name and a flat index.
+    #: A job that was found again by its name has ("", -2) for those, since a folder does not say which they were.
     saturated: dict[str, list[tuple[str, int]]]
     #: For each claim, the shares of up to three reasons that raise its score most, by name and the greatest first.
     top_reasons: list[dict[str, float]] = field(default_factory=list)

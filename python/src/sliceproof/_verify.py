@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from ._inputs import check_inputs
 from ._program import Refused, run
-from ._tensors import Arrays, Inputs, Ports, Shapes, check_inputs, from_tensors, request, top_reasons, warn_if_saturated, with_shapes
+from ._tensors import Arrays, Inputs, Ports, from_tensors, request, top_reasons, warn_if_saturated
 
 
 @dataclass(frozen=True)
@@ -49,8 +50,6 @@ def verify(
     id: str | None = None,
     inputs: Inputs | None = None,
     salt: bytes = b"",
-    # doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take
-    # float32. Turn it on if the model has an FP64 input. See journal/trees.md.
     doubles: bool = False,
 ) -> Proved:
     """Verifies a receipt, given as its bytes or its path, against a model commitment.
@@ -59,17 +58,13 @@ def verify(
     claim's, with a first dimension of 1. ``doubles`` is as for a Client.
     """
     args = [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
-
-    def attempt(shapes: Shapes) -> dict[str, Any]:
-        with tempfile.TemporaryDirectory() as folder:
-            Path(folder, "request.json").write_text(json.dumps(request(arrays, shapes, 0, salt)))
-            return _verify(receipt, commitment, [*args, f"--request={folder}/request.json"])
-
     if inputs is not None:
-        arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment), in_order=True)  # or else it is rejected
+        arrays, count = check_inputs(inputs, _ports(receipt, commitment), in_order=True)  # or else it is rejected
         if count != 1:
             raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
-        a = with_shapes(attempt, arrays, lambda: _ports(receipt, commitment))
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "request.json").write_text(json.dumps(request(arrays, 0, salt)))
+            a = _verify(receipt, commitment, [*args, f"--request={folder}/request.json"])
     elif salt:
         raise ValueError("a salt can only be checked together with the inputs")
     else:
