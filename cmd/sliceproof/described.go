@@ -37,6 +37,20 @@ func describeInputs(ports []receipt.Port) []describedInput {
 	return inputs
 }
 
+// describeAlike describes the inputs that some versions share. A value counts as encoded only if it is in each.
+func describeAlike(cards []*receipt.Card) []describedInput {
+	inputs := describeInputs(cards[0].Inputs)
+	for _, card := range cards[1:] {
+		for i, encoded := range card.Encoded() {
+			shared := inputs[slices.IndexFunc(inputs, func(p describedInput) bool { return p.Name == card.Inputs[i].Name })].Encoded
+			for k := range shared {
+				shared[k] = shared[k] && encoded[k]
+			}
+		}
+	}
+	return inputs
+}
+
 func filled(gap receipt.Gap) *string {
 	text, err := gap.Fill(true)
 	if err != nil {

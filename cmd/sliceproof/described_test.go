@@ -18,6 +18,16 @@ func TestVersionsThatDifferOnlyInLengthReadATableAlike(t *testing.T) {
 	}
 }
 
+func TestAValueIsEncodedOnlyIfEachVersionEncodesIt(t *testing.T) {
+	encoding := func(columns ...int) *receipt.Card {
+		lookUp := receipt.Reading{Columns: columns, Stages: []receipt.Stage{{Op: "Find", Values: []float64{7, 9}}}}
+		return receipt.PortsCard([]receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 3}, Readings: []receipt.Reading{lookUp}}}, nil)
+	}
+	if got := describeAlike([]*receipt.Card{encoding(0, 1), encoding(1, 2)})[0].Encoded; !reflect.DeepEqual(got, []bool{false, true, false}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 // Python's reader runs those cases on the descriptions in the file, and Go's on the ports.
 func TestTheCasesOfTablesDescribeTheirInputsAsTheProgramDoes(t *testing.T) {
 	var file struct{ Inputs map[string]describedInput }

@@ -51,7 +51,7 @@ func (c *inputsCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	inputs := cards[0].Inputs
-	con.result(map[string]any{"inputs": describeInputs(inputs), "versions": commitmentsOf(cards)}, "%s", strings.Join(inputLines(inputs), "\n"))
+	con.result(map[string]any{"inputs": describeAlike(cards), "versions": commitmentsOf(cards)}, "%s", strings.Join(inputLines(inputs), "\n"))
 	return nil
 }
 

@@ -27,7 +27,7 @@ REASONS = {"who, and where": ["provider", "zone"], "=size\n<b>": ["amount"], "ki
 
 def inferred(client: sliceproof.Client, claims: pd.DataFrame) -> list[dict[str, float]]:
     """Returns the top reasons that a plain call of the Open Inference Protocol gets."""
-    arrays = from_frame(as_table(claims), client._describe(None)["inputs"], True)
+    arrays = from_frame(as_table(claims), client._describe(None)["each"][0], True)
     body, headers = json.dumps({"inputs": to_tensors(arrays)}).encode(), {"Authorization": f"Bearer {client.token}", "Content-Type": "application/json"}
     request = urllib.request.Request(f"{client.gateways[0]}/v2/models/{client.model}/infer", body, headers)
     with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=client.ca)) as answer:

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,13 +13,14 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/tool/audit"
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
 // requests are table_cases.claims, as a producer would write them for the relay or the API.
-func requests() (text string) {
+func requests(ports []receipt.Port) (text string) {
 	for _, c := range [][7]any{
 		{"c1", 1250.5, 3, 1, "Audi", "two\r\nlines", "2027-01-01"},
 		{"c2", "null", 40, 0, "sliceproof:missing", "", "2027-01-02"},
@@ -27,9 +29,9 @@ func requests() (text string) {
 	} {
 		var inputs []string
 		for i, name := range []string{"amount", "days", "urgent", "make", "note", "day"} {
-			datatype, value := "FP32", fmt.Sprint(c[i+1])
-			if i >= 3 {
-				datatype, value = "BYTES", fmt.Sprintf("%q", value)
+			datatype, value := ports[slices.IndexFunc(ports, func(p receipt.Port) bool { return p.Name == name })].Datatype, fmt.Sprint(c[i+1])
+			if datatype == "BYTES" {
+				value = fmt.Sprintf("%q", value)
 			}
 			inputs = append(inputs, fmt.Sprintf(`{"name": %q, "shape": [1, 1], "datatype": %q, "data": [%s]}`, name, datatype, value))
 		}
@@ -46,7 +48,9 @@ func TestOneTableIsOneClaimByEveryWayIn(t *testing.T) {
 	first.Dir, first.Stderr = n.Dir, t.Output()
 	first.Env = append(os.Environ(), "SLICEPROOF_BIN="+n.Command(t.Context()).Path, "PYTHONPATH="+source+"/src"+string(os.PathListSeparator)+source+"/tests")
 	model := "--model " + string(e2e.Must(first.Output()))
-	e2e.Check(t, os.WriteFile(n.Path("claims.jsonl"), []byte(requests()), 0o600))
+	var card struct{ Inputs []receipt.Port }
+	n.Run(t, 0, &card, "model inspect model.onnx --no-costs")
+	e2e.Check(t, os.WriteFile(n.Path("claims.jsonl"), []byte(requests(card.Inputs)), 0o600))
 	to, key := "--dir cluster --tenant insurer-01 "+model, "--salt-key "+e2e.Must(client.DefaultSaltKeyFile())
 
 	type row struct {

@@ -155,8 +155,11 @@ func (r *run) keepJob(s *client.JobSubmission, more bool) (sentJob, error) {
 	}
 	switch {
 	case same && old.More == more && (old.Acceptance == s.Acceptance || r.logKey == nil):
+		if old.Marked != nil {
+			return old, nil
+		}
 		old.Marked = marked // which an earlier release did not keep
-		return old, nil
+		return r.sentJobs.add(old)
 	case known && r.holds() && (!same || acceptedAnew(was.Origin, now.Origin, was.Time, now.Time)):
 		return old, errOtherAcceptance(JobsFile, "the job "+s.ID)
 	}

@@ -23,7 +23,7 @@ def check_inputs(inputs: Inputs, ports: Ports, in_order: bool = False) -> tuple[
         converted = from_frame(frame, ports, in_order)
     elif isinstance(inputs, Mapping) and inputs:
         check_aligned(list(inputs.values()))
-        converted = {name: _converted(_port(name, ports), read(name, given, in_order), in_order) for name, given in inputs.items()}
+        converted = {name: _converted(read(name, given, in_order), _port(name, ports), in_order) for name, given in inputs.items()}
     else:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     arrays = {}
@@ -58,7 +58,7 @@ def _from_matrix(rows: NDArray[Any], ports: Ports) -> Arrays:
     return from_frame(Table(list(places), lambda label: read(label, rows[:, places[label]], False)), ports, False)
 
 
-def _converted(port: Port, values: Any, in_order: bool) -> NDArray[Any]:
+def _converted(values: Any, port: Port, in_order: bool) -> NDArray[Any]:
     """Is given what read returned."""
     name = port["name"]
     if by_name(values):
