@@ -325,7 +325,7 @@ func (t *table) appendValue(tensor *receipt.Tensor, input int, cell string, colu
 	}
 	text, isGap := cell, cell == "" && (t.nulls == nil || t.nulls[column])
 	switch {
-	case t.spelling != current && t.nulls == nil:
+	case t.spelling >= lossy && t.nulls == nil:
 		text = strings.ReplaceAll(cell, "\r\n", "\n")
 	case t.spelling == current && isTyped:
 		text, isGap = cmp.Or(infinities[cell], cell), isGap || cell == "NaN"
