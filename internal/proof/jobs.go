@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 )
 
@@ -48,6 +49,7 @@ func runJobs(ctx context.Context, jobs []job, progress func(done, total int)) er
 				return err
 			}
 			defer room.Release(weight)
+			parallel.PauseOf(ctx)()
 			if err := j.run(ctx); err != nil {
 				return err
 			}

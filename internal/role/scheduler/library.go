@@ -19,7 +19,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -97,7 +96,9 @@ func (l *library) read(ctx context.Context, v *version) {
 		v.err = errors.New("it is another version's")
 	}
 	if v.err == nil {
-		v.lengths = l.readLengths(v)
+		v.lengths, v.err = l.readLengths(v)
+	}
+	if v.err == nil {
 		reading.Wait()
 		v.lengths[0].costs = longest
 	} else if l.ctx.Err() == nil {
@@ -117,12 +118,12 @@ func (l *library) describe(p *plan.Planner, now time.Time, v *version) {
 	}
 	l.versions[v.commitment] = v
 	for _, c := range v.lengths {
-		queue, described := service.QueueOf(v.commitment, c.shortened), shapeOf(v.manifest.At(c.length), sealerapi.MaxCommitted)
-		described.Resident, l.queues[queue] = v.manifest.Resident(), c
+		queue := service.QueueOf(v.commitment, c.shortened)
+		l.queues[queue] = c
 		if c.shortened == 0 {
-			p.Describe(now, queue, described, c.costs)
+			p.Describe(now, queue, c.shape, c.costs)
 		} else {
-			p.DescribeShorter(now, queue, v.commitment, described, c.costs)
+			p.DescribeShorter(now, queue, v.commitment, c.shape, c.costs)
 		}
 	}
 }

@@ -1,17 +1,24 @@
 package scheduler_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
@@ -247,4 +254,40 @@ func TestACancelledJobEndsThoughAPieceIsLost(t *testing.T) {
 	next := r.acceptJob(1)
 	r.cancel(next)
 	r.eventually("the scheduler goes on to another job", func() bool { return !must(r.store.Job(t.Context(), next)).Open() })
+}
+
+// publishFalse stores a version under the name "theirs" with changed plans, as release 0.3.0 would have.
+func (r *rig) publishFalse(change func(plans []byte) []byte) {
+	honest := rival()
+	card, plans, _ := bytes.Cut(honest.manifest.Bytes(), []byte("\n"))
+	plans = change(plans)
+	card = bytes.Replace(card, []byte(honest.manifest.Card().Manifest.String()), fmt.Append(nil, receipt.Digest(sha256.Sum256(plans))), 1)
+	r.publish("theirs", published{honest.model, must(proof.ParseManifest(slices.Concat(card, []byte("\n"), plans)))})
+}
+
+func TestAStoredManifestWithFalsePlansStopsNoOtherVersion(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.publishFalse(func(plans []byte) []byte { return bytes.ReplaceAll(plans, []byte(`"passes"`), []byte(`"unknown"`)) })
+	r.acceptFor("theirs", 1, time.Now())
+	r.eventually("the version is found false", func() bool { return r.log.count("its plans are false") > 0 })
+	r.startProver("prover-1", "")
+	r.results(r.accept(1))
+}
+
+func TestAStoredFalseKeyGetsNoProverBanned(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "ACC9")
+	r := newRig(t, roomy)
+	r.publishFalse(func(plans []byte) []byte {
+		return regexp.MustCompile(`("key_opening":.*?"root":")[0-9a-f]{64}`).ReplaceAll(plans, []byte("${1}"+strings.Repeat("1", 64)))
+	})
+	r.startProver("prover-1", "")
+	request := r.acceptFor("theirs", 1, time.Now())[0]
+	r.eventually("the request has ended, or the prover is banned", func() bool {
+		return r.log.count("prover banned") > 0 || must(r.store.Read(t.Context(), request.Header.Key)).State == store.Decided
+	})
+	if r.log.count("prover banned") > 0 {
+		t.Error("an honest prover was banned")
+	}
 }

@@ -110,7 +110,7 @@ func TestAnUploadThatStallsDoesNotKeepItsSealer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	defer cancel()
 	upload := func(onnx io.Reader) error {
-		_, err := sealerapi.Import(ctx, r.Credentials("gateway-1"), r.Config("sealer-1").Self(), demo().manifest.Card().Bytes(), false, onnx)
+		_, err := sealerapi.Import(ctx, r.Credentials("gateway-1"), r.Config("sealer-1").Self(), demo().manifest.Card().Bytes(), onnx)
 		return err
 	}
 	stalled, sender := io.Pipe()
@@ -129,7 +129,7 @@ func TestAProverCanNeitherCallASealerNorBeOne(t *testing.T) {
 	r.eventually("the sealer is up", func() bool { return len(r.gateway.Status().Sealers) > 0 })
 	_, sealing := sealerapi.SealCall.Call(t.Context(), prover, sealer, &proof.SealTask{})
 	_, refereeing := sealerapi.RefereeCall.Call(t.Context(), prover, sealer, &sealerapi.Dispute{})
-	_, importing := sealerapi.Import(t.Context(), prover, sealer, nil, false, strings.NewReader(""))
+	_, importing := sealerapi.Import(t.Context(), prover, sealer, nil, strings.NewReader(""))
 	_, offering := sealerapi.OfferCall.Call(t.Context(), prover, r.Config("scheduler-1").Self(), &sealerapi.Offer{Slots: 1})
 	for i, err := range []error{sealing, refereeing, importing, offering} {
 		if !errors.Is(err, rpc.ErrForbidden) {

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/scratch"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -41,37 +44,63 @@ func (n *node) room(_ context.Context, _ pki.Identity, fileBytes *int64) (*prove
 	return &proverapi.None{}, nil
 }
 
-// importModel is the only place where a node imports ONNX. A trusted node makes the compiled model, so its ranges, on
-// which the proofs' soundness rests, are a Builder's and not the uploader's.
+// importModel is the only place where a node imports ONNX, or compiles it. A trusted node makes the compiled model and the manifest.
+// So the ranges on which the proofs' soundness rests are a Builder's, and no prover is judged by an uploader's plan or key.
 func (n *node) importModel(w http.ResponseWriter, r *http.Request) {
 	if rpc.Caller(r).Role != cluster.Gateway {
 		rpc.Refuse(w, rpc.ErrForbidden)
 		return
 	}
-	if n.importing.Acquire(r.Context(), 1) != nil {
+	r.Body = impatient{r.Body, http.NewResponseController(w)}
+	upload, release, err := n.newUpload(r.Context())
+	if err != nil {
+		return
+	}
+	defer release()
+	defer upload.Close()
+	card, err := n.receive(r.Body, upload)
+	if err != nil {
+		refuseImport(w, err)
+		return
+	}
+	if n.importing.Acquire(r.Context(), 1) != nil { // only now, so that a slow upload holds up no other
 		return
 	}
 	defer n.importing.Release(1)
-	r.Body = impatient{r.Body, http.NewResponseController(w)}
-	upload, shelf := scratch.New(int64(n.heldBytes())), model.NewShelf(n.heldBytes())
-	defer upload.Close()
+	shelf := model.NewShelf(n.heldBytes())
 	defer shelf.Close()
-	m, err := n.readModel(r, upload, shelf)
-	if errors.Is(err, scratch.ErrDisk) {
-		err = fmt.Errorf("%w: %v", sealerapi.ErrTooLarge, err)
-	}
+	m, manifest, err := n.compile(r, card, upload, shelf)
 	if err != nil {
-		rpc.Refuse(w, err)
+		refuseImport(w, err)
 		return
 	}
-	w.Write(sealerapi.Length(int(upload.Size()))) // if this fails, so does the rest
+	w.Write(slices.Concat(sealerapi.Length(len(manifest)), manifest, sealerapi.Length(int(upload.Size())))) // if this fails, so does the rest
 	_, err = io.CopyBuffer(struct{ io.Writer }{w}, io.NewSectionReader(upload, 0, upload.Size()), make([]byte, 1<<20))
 	if upload.Close(); err != nil || m.Encode(w) != nil {
 		panic(http.ErrAbortHandler) // so that the reply does not look whole
 	}
 }
 
-// uploadPause is the longest that an upload may send nothing, since every other import waits for it.
+func refuseImport(w http.ResponseWriter, err error) {
+	if errors.Is(err, scratch.ErrDisk) {
+		err = fmt.Errorf("%w: %v", sealerapi.ErrTooLarge, err)
+	}
+	rpc.Refuse(w, err)
+}
+
+// newUpload lets one upload at a time use memory. The others go to the disk, or wait if there is none.
+func (n *node) newUpload(ctx context.Context) (_ *scratch.File, release func(), _ error) {
+	if !n.holding.TryAcquire(1) {
+		if scratch.Free() > 0 {
+			return scratch.New(0), func() {}, nil
+		} else if err := n.holding.Acquire(ctx, 1); err != nil {
+			return nil, nil, err
+		}
+	}
+	return scratch.New(int64(n.heldBytes())), func() { n.holding.Release(1) }, nil
+}
+
+// uploadPause is the longest that a gateway may send nothing of an upload.
 const uploadPause = 30 * time.Second
 
 // An impatient body fails after such a pause.
@@ -85,10 +114,9 @@ func (b impatient) Read(p []byte) (int, error) {
 	return b.ReadCloser.Read(p)
 }
 
-// readModel copies the ONNX file to upload, and imports it from there.
-func (n *node) readModel(r *http.Request, upload *scratch.File, shelf *model.Shelf) (_ *model.Model, err error) {
-	defer model.CatchDisk(&err)
-	first, err := sealerapi.FirstPart(r.Body)
+// receive copies the ONNX file to upload.
+func (n *node) receive(body io.Reader, upload *scratch.File) (*receipt.Card, error) {
+	first, err := sealerapi.NextPart(body)
 	if err != nil {
 		return nil, err
 	}
@@ -96,31 +124,51 @@ func (n *node) readModel(r *http.Request, upload *scratch.File, shelf *model.She
 	if err != nil {
 		return nil, err
 	}
-	card, err := receipt.ParseCard(data)
-	if err != nil {
-		return nil, err
-	}
 	most := n.mostBytes()
-	size, err := io.Copy(upload, io.LimitReader(r.Body, most+1))
-	if err != nil {
+	if size, err := io.Copy(upload, io.LimitReader(body, most+1)); err != nil {
 		return nil, err
 	} else if size > most {
 		return nil, noDisk(size)
 	}
-	m, err := importer.ImportFile(io.NewSectionReader(upload, 0, size), importer.Options{
-		Room: int(n.heapBytes/2) - min(int(size), n.heldBytes()), Shelf: shelf,
-		Earlier: r.URL.Query().Has(sealerapi.Known) && card.Importer == importer.Version,
+	return receipt.ParseCard(data)
+}
+
+func (n *node) compile(r *http.Request, card *receipt.Card, upload *scratch.File, shelf *model.Shelf) (_ *model.Model, manifest []byte, err error) {
+	defer model.CatchDisk(&err)
+	size, query := int(upload.Size()), r.URL.Query()
+	m, err := importer.ImportFile(io.NewSectionReader(upload, 0, upload.Size()), importer.Options{
+		Room: int(n.heapBytes/2) - min(size, n.heldBytes()), Shelf: shelf,
+		Earlier: query.Has(sealerapi.Known) && card.Importer == importer.Version,
 	})
-	switch {
-	case errors.Is(err, importer.ErrNoRoom):
-		enough := 2 * (int(size) + importer.MostKept(int(size)))
-		return nil, fmt.Errorf("%w, whose heap has %d MiB; give the sealers more. A GOMEMLIMIT of %dMiB is enough", sealerapi.ErrTooLarge, n.heapBytes>>20, enough>>20+1)
-	case errors.Is(err, scratch.ErrDisk):
-		return nil, err
-	case err != nil:
-		return nil, fmt.Errorf("%w: %v", sealerapi.ErrBadModel, err)
-	case !m.Matches(card):
-		return nil, fmt.Errorf("%w: %v; compile it with the sealers' release", sealerapi.ErrBadModel, model.ErrOtherModel)
+	if err == nil && query.Has(sealerapi.Stored) && !m.Matches(card) {
+		err = model.ErrOtherModel
+	} else if err == nil && !query.Has(sealerapi.Stored) {
+		var own *proof.Manifest
+		if own, err = proof.Recompile(parallel.WithPause(r.Context(), n.giveWay), m, card, n.heapBytes); err == nil {
+			manifest = own.Bytes()
+		}
 	}
-	return m, nil
+	tooLarge := func(enough int, or string) error {
+		return fmt.Errorf("%w, whose heap has %d MiB; give the sealers more%s. A GOMEMLIMIT of %dMiB is enough", sealerapi.ErrTooLarge, n.heapBytes>>20, or, enough>>20+1)
+	}
+	switch key, keyIsLarge := errors.AsType[proof.KeyTooLarge](err); {
+	case err == nil, errors.Is(err, scratch.ErrDisk):
+	case errors.Is(err, importer.ErrNoRoom):
+		err = tooLarge(2*(size+importer.MostKept(size)), "")
+	case keyIsLarge:
+		err = tooLarge(int(key), ", or cut the model into more slices")
+	case errors.Is(err, model.ErrOtherModel), errors.Is(err, proof.ErrOtherCard):
+		err = fmt.Errorf("%w: %v; compile it with the sealers' release", sealerapi.ErrBadModel, err)
+	default:
+		err = fmt.Errorf("%w: %v", sealerapi.ErrBadModel, err)
+	}
+	return m, manifest, err
+}
+
+// giveWay holds a step of compiling back while a seal is being made, since callers wait for those. A busy sealer still compiles, slowly.
+func (n *node) giveWay() {
+	const longest = 250 * time.Millisecond
+	for began := time.Now(); n.seals.Load() > 0 && time.Since(began) < longest; {
+		time.Sleep(5 * time.Millisecond)
+	}
 }

@@ -3,8 +3,6 @@ package sealer
 import (
 	"bytes"
 	"errors"
-	"io"
-	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,7 +11,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/scratch"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
@@ -38,7 +35,7 @@ func TestWithNoDiskASealerTakesOnlyWhatItCanHold(t *testing.T) {
 	}
 	card := manifest.Card().Bytes()
 	body := bytes.NewReader(slices.Concat(sealerapi.Length(len(card)), card, make([]byte, 3*most)))
-	_, err = n.readModel(httptest.NewRequest("POST", "/", io.NopCloser(body)), scratch.New(int64(n.heldBytes())), model.NewShelf(0))
+	_, err = n.receive(body, scratch.New(int64(n.heldBytes())))
 	if !errors.Is(err, sealerapi.ErrTooLarge) || body.Len() < most {
 		t.Errorf("with %d bytes unread: %v", body.Len(), err)
 	}

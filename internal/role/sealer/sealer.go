@@ -44,7 +44,9 @@ type node struct {
 	heapBytes int64
 	// Each of these is held while a model is in memory.
 	refereeing, importing *semaphore.Weighted
-	calls                 atomic.Int32 // in progress
+	// holding is held while an upload is.
+	holding      *semaphore.Weighted
+	calls, seals atomic.Int32 // in progress
 	// heard is when a scheduler last took an offer, in Unix nanoseconds.
 	heard atomic.Int64
 }
@@ -55,7 +57,8 @@ func Run(ctx context.Context, config *cluster.Config, heapBytes int64, log *slog
 }
 
 func serve(ctx context.Context, d *daemon.Node, heapBytes int64, log *slog.Logger) error {
-	n := &node{config: d.Config, credentials: d.Credentials, log: log, heapBytes: heapBytes, refereeing: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(1)}
+	n := &node{config: d.Config, credentials: d.Credentials, log: log, heapBytes: heapBytes}
+	n.refereeing, n.importing, n.holding = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	n.seconds = promauto.With(d.Registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sliceproof_sealer_call_seconds", Help: "Time taken by seals, disputes and imports.", Buckets: prometheus.ExponentialBuckets(0.125, 2, 10),
 	}, []string{"call"})
@@ -85,6 +88,8 @@ func warm(ctx context.Context) {
 func (n *node) handler() http.Handler {
 	mux := http.NewServeMux()
 	sealerapi.SealCall.Handle(mux, func(ctx context.Context, _ pki.Identity, task *proof.SealTask) (*proof.Sealed, error) {
+		n.seals.Add(1)
+		defer n.seals.Add(-1)
 		return task.Seal(ctx)
 	})
 	sealerapi.RefereeCall.Handle(mux, n.referee)

@@ -24,6 +24,21 @@ func (c *Call) StreamBody(most int64, tooLarge error) (io.Reader, error) {
 	return &longBody{c: c, sent: io.LimitedReader{R: c.body(), N: most + 1}, tooLarge: tooLarge, until: time.Now().Add(limit.UploadTime)}, nil
 }
 
+// Upload is the body as it is sent, for as long as it keeps coming, and its sender's token works. So it may be of any length.
+func (c *Call) Upload() io.Reader { return tokenChecked{c.body(), c} }
+
+type tokenChecked struct {
+	source io.Reader
+	c      *Call
+}
+
+func (r tokenChecked) Read(p []byte) (int, error) {
+	if err := r.c.CheckToken(); err != nil {
+		return 0, err
+	}
+	return r.source.Read(p)
+}
+
 type longBody struct {
 	c        *Call
 	sent     io.LimitedReader

@@ -17,8 +17,11 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -60,11 +63,14 @@ type Config struct {
 // A Handler answers the calls about models.
 type Handler struct {
 	Config
-	publishing chan struct{} // holds a token while a manifest is in memory
+	// uploading has a semaphore for each holder of a token that has published. Each sends one upload at a time, so a slow one holds up only its sender.
+	uploading sync.Map
+	// storing is held while a manifest is in memory.
+	storing *semaphore.Weighted
 }
 
 // New returns a Handler that is publishing nothing.
-func New(config Config) *Handler { return &Handler{Config: config, publishing: make(chan struct{}, 1)} }
+func New(config Config) *Handler { return &Handler{Config: config, storing: semaphore.NewWeighted(1)} }
 
 // List sends the models that the caller may use, and its limits if it has any.
 func (h *Handler) List(c *call.Call) error {

@@ -1,11 +1,14 @@
 package models
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -41,7 +44,6 @@ func (h *Handler) Publish(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	http.NewResponseController(c.W).SetReadDeadline(time.Now().Add(limit.UploadTime))
 	stored, err := h.storeVersion(c, sealer, name, seen)
 	if err != nil {
 		return err
@@ -95,29 +97,32 @@ type storedVersion struct {
 // storeVersion makes an upload durable. Of a version that has been published before it stores only the files that
 // can't be read, as after a go-on that lost some.
 func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, seen start) (v storedVersion, _ error) {
-	select {
-	case h.publishing <- struct{}{}:
-		defer func() { <-h.publishing }()
-	case <-c.R.Context().Done():
-		return v, c.R.Context().Err()
+	own, _ := h.uploading.LoadOrStore(c.Tenant, semaphore.NewWeighted(1))
+	if err := own.(*semaphore.Weighted).Acquire(c.R.Context(), 1); err != nil {
+		return v, err
 	}
-	u, err := h.importUpload(c.R, sealer, seen.catalog.Published[name])
+	defer own.(*semaphore.Weighted).Release(1)
+	u, err := h.importUpload(c, sealer, name, seen.catalog)
 	if err != nil {
 		return v, err
 	}
-	defer u.rest.Close()
-	if err := c.CheckToken(); err != nil {
+	defer u.reply.Close()
+	if err := h.storing.Acquire(c.R.Context(), 1); err != nil {
 		return v, err
 	}
-	card := u.manifest.Card()
-	commitment := card.Commitment()
+	defer h.storing.Release(1)
+	manifest, err := u.manifest()
+	if err := cmp.Or(err, c.CheckToken()); err != nil {
+		return v, err
+	}
+	commitment := u.card.Commitment()
 	if seen.catalog.Lives[commitment].IsRetired(name) {
 		if err := c.NeedRevision(seen.state); err != nil {
 			return v, err
 		}
 	}
 
-	patience := limit.StoreTime + time.Duration(len(u.manifest.Bytes())>>20)*time.Second
+	patience := limit.StoreTime + time.Duration(len(manifest)>>20)*time.Second
 	ctx, cancel := context.WithTimeout(c.R.Context(), patience)
 	defer cancel()
 	fresh, err := h.Catalog.Fresh(ctx)
@@ -128,20 +133,23 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, s
 	if life.Floor != seen.catalog.Lives[commitment].Floor {
 		return v, errOvertaken
 	}
-	published := len(fresh.NamesOf(commitment)) > 0 && !life.Gone()
+	published := isPublished(fresh, commitment)
 	var lost map[string]error
 	if published {
 		lost = modelfile.Unreadable(c.R.Context(), h.Stores, commitment, limit.StoreTime)
 	}
 	has := func(name string) bool { return published && lost[name] == nil }
+	if u.stored && !has(store.ManifestFile) {
+		return v, problem.New(problem.Unavailable, "the version's stored manifest could not be read; send it again")
+	}
 	if !has(store.ONNXFile) {
-		if err := modelfile.PutFrom(c.R.Context(), h.Stores, commitment, u.onnx, u.copyCompiled); err != nil {
+		if err := u.putModel(c.R.Context(), h.Stores); err != nil {
 			return v, err
 		}
 	}
 	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since those may have used up the time
 	defer cancel()
-	files := map[string][]byte{store.ManifestFile: u.manifest.Bytes(), store.CardFile: card.Bytes()}
+	files := map[string][]byte{store.ManifestFile: manifest, store.CardFile: u.card.Bytes()}
 	for name, data := range files {
 		if has(name) {
 			continue

@@ -1,21 +1,27 @@
 package models
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"mime/multipart"
-	"net/http"
+	"os"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
-	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // roomTime is how long a sealer has to say whether it could import a file.
@@ -50,20 +56,18 @@ func importProblem(err error) error {
 	return problem.New(problem.Unavailable, "no sealer could import the model; send it again: %v", err)
 }
 
-// An upload is a manifest, and a sealer's reply: the ONNX file, and in the rest the model that both are of.
+// An upload is a card, and a sealer's reply for it.
 type upload struct {
-	manifest *proof.Manifest
-	onnx     *io.LimitedReader
-	rest     io.ReadCloser
+	card *receipt.Card
+	// stored says that the stores had the version's manifest, so that the reply has none.
+	stored bool
+	reply  io.ReadCloser
 }
 
-func (u *upload) copyCompiled(to io.Writer) error {
-	_, err := io.Copy(to, u.rest)
-	return err
-}
-
-// importUpload reads the manifest, and passes the ONNX file on to a sealer. known has every version that its name has had.
-func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer, known []store.Digest) (*upload, error) {
+// importUpload reads the card, and passes it on to a sealer with the ONNX file.
+func (h *Handler) importUpload(c *call.Call, sealer cluster.Peer, name string, seen *store.Catalog) (*upload, error) {
+	r := c.R.WithContext(c.R.Context())
+	r.Body = io.NopCloser(c.Upload())
 	form, err := r.MultipartReader()
 	if err != nil {
 		return nil, call.Unreadable(err)
@@ -72,30 +76,95 @@ func (h *Handler) importUpload(r *http.Request, sealer cluster.Peer, known []sto
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(part)
-	if err != nil {
-		return nil, err
-	}
 	u := &upload{}
-	if u.manifest, err = proof.ParseManifest(data); err != nil {
-		return nil, problem.New(problem.Invalid, "manifest: %v", err)
+	if u.card, err = cardIn(part); err != nil {
+		return nil, err
 	}
 	if part, err = nextPart(form, store.ONNXFile, limit.MaxModel); err != nil {
 		return nil, err
 	}
-	card := u.manifest.Card()
-	reply, err := sealerapi.Import(r.Context(), h.Dialer, sealer, card.Bytes(), slices.Contains(known, store.Digest(card.Commitment())), part)
-	if own, ok := errors.AsType[*problem.Problem](err); ok {
+	var query []string
+	commitment := u.card.Commitment()
+	if slices.Contains(seen.Published[name], store.Digest(commitment)) {
+		query = append(query, sealerapi.Known)
+	}
+	if u.stored = isPublished(seen, commitment) && h.hasManifest(c, commitment); u.stored {
+		query = append(query, sealerapi.Stored)
+	}
+	// Only this goroutine may read the call's body, and the transport could go on reading after a refusal.
+	onnx, toSealer := io.Pipe()
+	var importing errgroup.Group
+	importing.Go(func() error {
+		defer onnx.Close()
+		reply, err := sealerapi.Import(r.Context(), h.Dialer, sealer, u.card.Bytes(), onnx, query...)
+		u.reply = sealersReply{reply}
+		return err
+	})
+	_, unread := io.Copy(toSealer, part)
+	toSealer.CloseWithError(unread)
+	err = importing.Wait()
+	if own, ok := errors.AsType[*problem.Problem](unread); ok && err != nil {
 		return nil, own
 	} else if err != nil {
 		return nil, importProblem(err)
 	}
-	u.rest = sealersReply{reply}
-	if u.onnx, err = sealerapi.FirstPart(u.rest); err != nil {
-		reply.Close()
+	return u, nil
+}
+
+func isPublished(c *store.Catalog, version store.Digest) bool {
+	return len(c.NamesOf(version)) > 0 && !c.Lives[version].Gone()
+}
+
+func (h *Handler) hasManifest(c *call.Call, version store.Digest) bool {
+	ctx, cancel := context.WithTimeout(c.R.Context(), limit.StoreTime)
+	defer cancel()
+	_, err := h.Stores.File(ctx, version, store.ManifestFile)
+	return err == nil
+}
+
+// cardIn reads a manifest, and keeps only its card. The plans are the uploader's word, so nothing parses them.
+func cardIn(manifest io.Reader) (*receipt.Card, error) {
+	head := &io.LimitedReader{R: manifest, N: receipt.MaxCardSize + 1}
+	lines := bufio.NewReader(head)
+	line, err := lines.ReadBytes('\n')
+	if err != nil && err != io.EOF {
 		return nil, err
 	}
-	return u, nil
+	card, err := receipt.ParseCard(bytes.TrimSuffix(line, []byte("\n")))
+	if err == nil {
+		err = card.Provable()
+	}
+	if err != nil {
+		return nil, problem.New(problem.Invalid, "manifest: %v", err)
+	}
+	plans := sha256.New()
+	if _, err := io.Copy(plans, io.MultiReader(lines, manifest)); err != nil {
+		return nil, err
+	} else if receipt.Digest(plans.Sum(nil)) != card.Manifest {
+		return nil, problem.New(problem.Invalid, "manifest: it is not the one that its card names")
+	}
+	return card, nil
+}
+
+// manifest comes first in the reply.
+func (u *upload) manifest() ([]byte, error) {
+	part, err := sealerapi.NextPart(u.reply)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(part)
+}
+
+// putModel stores the rest of the reply.
+func (u *upload) putModel(ctx context.Context, stores store.Store) error {
+	onnx, err := sealerapi.NextPart(u.reply)
+	if err != nil {
+		return err
+	}
+	return modelfile.PutFrom(ctx, stores, u.card.Commitment(), onnx, func(to io.Writer) error {
+		_, err := io.Copy(to, u.reply)
+		return err
+	})
 }
 
 // A formPart fails with the problem that its sender should get.
@@ -106,7 +175,11 @@ type formPart struct {
 
 func nextPart(form *multipart.Reader, name string, limit int64) (*formPart, error) {
 	part, err := form.NextPart()
-	if err != nil || part.FormName() != name {
+	if own, ok := errors.AsType[*problem.Problem](err); ok {
+		return nil, own
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, call.Unreadable(err)
+	} else if err != nil || part.FormName() != name {
 		return nil, problem.New(problem.Invalid, "%s: must be the form's next part", name)
 	}
 	return &formPart{part, limit, limit}, nil
@@ -116,6 +189,8 @@ func (p *formPart) Read(b []byte) (int, error) {
 	n, err := p.Part.Read(b)
 	if p.left -= int64(n); p.left < 0 {
 		return n, problem.New(problem.TooLarge, "%s: larger than %d bytes", p.FormName(), p.limit)
+	} else if own, ok := errors.AsType[*problem.Problem](err); ok {
+		return n, own
 	} else if err != nil && err != io.EOF {
 		return n, call.Unreadable(err)
 	}
