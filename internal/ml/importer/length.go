@@ -6,6 +6,7 @@ package importer
 // agree, though the file's author may be hostile. So the importer follows the varying axis through the graph, and takes only:
 //
 //   - nodes that do the same at each position. No constant differs along the axis, and nothing reads its size;
+//   - a QuantizeLinear that the card only has to compute (watch.go), and that nothing reads;
 //   - ReduceMax along the axis, and Gather of its first position;
 //   - ReduceSum along the axis, in which the importer itself puts zeros for the padding. Its window is that of the greatest length.
 //
@@ -35,7 +36,11 @@ type varying struct {
 	keys           map[model.TensorID]bool // that inputEach has made
 }
 
-const noAxis = -1
+const (
+	noAxis = -1
+	// unreadable stands for the axis of a value that the card computes for each position, and that no node may read.
+	unreadable = -2
+)
 
 // anyLength is the axis's size for an Inference. No shape that a file declares has it, so a declaration must leave the axis open.
 const anyLength = math.MaxInt
@@ -75,7 +80,7 @@ func (v *varying) axisOf(name string) int {
 
 // declared returns a value's shape as an Inference is to know it. It changes dims.
 func (v *varying) declared(name string, dims []int) []int {
-	if axis := v.axisOf(name); axis != noAxis && axis < len(dims) {
+	if axis := v.axisOf(name); axis >= 0 && axis < len(dims) {
 		dims[axis] = anyLength
 	}
 	return dims
@@ -100,6 +105,9 @@ func (im *importer) followAxis(n *onnx.Node, in []value) error {
 	axes := mapped(n.In, im.varying.axisOf)
 	if !slices.ContainsFunc(axes, func(axis int) bool { return axis != noAxis }) {
 		return nil
+	}
+	if slices.Contains(axes, unreadable) {
+		return errMixesPositions
 	}
 	axis, err := im.axisAfter(n, in, axes)
 	for _, name := range n.Out {
@@ -137,6 +145,10 @@ func (im *importer) axisAfter(n *onnx.Node, in []value, axes []int) (int, error)
 		return 0, errMixesPositions
 	}
 	switch n.Op {
+	case "QuantizeLinear":
+		ends, isWatched := im.graph.Watched[n.Out[0]]
+		isOutput := slices.ContainsFunc(im.graph.Outputs, func(v onnx.Value) bool { return v.Name == n.Out[0] })
+		return unreadable, alike(isWatched && len(ends) == 0 && !isOutput)
 	case "MatMul", "Gemm":
 		return axis, alike(isProved && axis < rank-1 && len(dimsOf(in[1])) == 2)
 	case "Split":

@@ -17,6 +17,13 @@ func (g *testGraph) lines() string {
 	return x
 }
 
+// watchInput has the card quantize the first input.
+func (g *testGraph) watchInput() string {
+	name := g.node("QuantizeLinear", g.Inputs[0].Name, g.float(1))
+	g.Watched = map[string][]int32{name: {}}
+	return name
+}
+
 // With one class, no second import at another length could notice what the rules must.
 func TestAGraphThatCouldTellItsClassIsRefused(t *testing.T) {
 	const mixes = "every position of the varying axis alike"
@@ -38,6 +45,16 @@ func TestAGraphThatCouldTellItsClassIsRefused(t *testing.T) {
 			return total(g, g.node("Slice", x, g.ints(0), g.ints(2), g.ints(-1)))
 		}, ""},
 
+		"a value that the card watches": {func(g *testGraph, x string) string { g.watchInput(); return total(g, x) }, ""},
+
+		"a watched value that is read": {func(g *testGraph, x string) string {
+			return total(g, g.node("Add", x, g.border(g.cast(g.watchInput(), onnx.Float))))
+		}, mixes},
+		"a watched value that marks": {func(g *testGraph, x string) string {
+			name := g.watchInput()
+			g.Watched[name] = []int32{1}
+			return total(g, x)
+		}, mixes},
 		"an output that varies": {func(g *testGraph, x string) string { return x }, "an output's length can't vary"},
 		"the last position":     {func(g *testGraph, x string) string { return g.with("Gather", map[string]any{"axis": 1}, x, g.ints(-1)) }, mixes},
 		"the second position":   {func(g *testGraph, x string) string { return g.with("Gather", map[string]any{"axis": 1}, x, g.ints(1)) }, mixes},

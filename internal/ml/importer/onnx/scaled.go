@@ -21,6 +21,7 @@ func scaledSignatures() (all []*signature) {
 	one, two := []parameter{"T"}, []parameter{"T", "T"}
 	add("Read", one, one, attributes{"max": integer})
 	add("Quantize", one, one, attributes{"exponents": integers})
+	add("Compute", one, one, attributes{"columns": integers, "stages": words, "zero": integer, "max": integer})
 	add("Sum", []parameter{"T*"}, one, attributes{"equation": words, "coefficients": integers})
 	add("Divide", one, one, attributes{"by": integer})
 	add("Gather", two, one, nil)

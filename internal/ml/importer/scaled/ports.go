@@ -1,6 +1,7 @@
 package scaled
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -12,10 +13,10 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// An input or an output is a port, and the tensor of its codes.
+// An input or an output is a port, and the tensors of its codes. An input has a tensor for each reading.
 type input struct {
 	receipt.Port
-	codes model.TensorID
+	codes []model.TensorID
 }
 
 type output = input
@@ -53,7 +54,7 @@ func (b *builder) declare(v onnx.Value) (*input, error) {
 func (b *builder) read(n *onnx.Node) error {
 	in, greatest := b.inputs[n.In[0]], onnx.Attribute(n, "max", 0)
 	if in == nil || in.Readings != nil || greatest < 1 || greatest >= model.MaxTableRows {
-		return fmt.Errorf("it must be the only Read of an input, with a max from 1 to %d", model.MaxTableRows-1)
+		return fmt.Errorf("it must be the first reader of an input, with a max from 1 to %d", model.MaxTableRows-1)
 	}
 	b.values[n.Out[0]] = b.addReading(in, receipt.Reading{Max: greatest}, in.Width())
 	return nil
@@ -62,7 +63,7 @@ func (b *builder) read(n *onnx.Node) error {
 func (b *builder) quantize(n *onnx.Node) error {
 	in, exponents := b.inputs[n.In[0]], onnx.Attribute(n, "exponents", []int(nil))
 	if in == nil || in.Readings != nil || len(exponents) != in.Width() || slices.Min(exponents) < -maxExponent || slices.Max(exponents) > maxExponent {
-		return fmt.Errorf("it must be the only reader of an input, with an exponent within %d for each value", maxExponent)
+		return fmt.Errorf("it must be the first reader of an input, with an exponent within %d for each value", maxExponent)
 	}
 	gains := receipt.Stage{Op: "Mul"}
 	for _, e := range exponents {
@@ -72,14 +73,46 @@ func (b *builder) quantize(n *onnx.Node) error {
 	return nil
 }
 
+// bytesPerStageByte bounds what a byte of JSON becomes, as in a list of empty stages.
+const bytesPerStageByte = 64
+
+var elementwiseStages = []string{"Constant", "Copy", "Abs", "Round", "Floor", "Sqrt", "Exp", "Log", "Add", "Mul", "Div", "Max", "Min", "Less", "Equal", "Where"}
+
+// computeInCard reads a function of each of some values of an input.
+func (b *builder) computeInCard(n *onnx.Node) error {
+	in := b.inputs[n.In[0]]
+	r := receipt.Reading{Columns: onnx.Attribute(n, "columns", []int(nil)), Scale: 1, Zero: onnx.Attribute(n, "zero", 0), Max: onnx.Attribute(n, "max", 0)}
+	if in == nil || in.Varies() || len(r.Columns) == 0 || r.Max < 1 || r.Max > math.MaxUint16 {
+		return fmt.Errorf("it must read some columns of an input that doesn't vary in length, with a max from 1 to %d", math.MaxUint16)
+	}
+	stages := onnx.Attribute(n, "stages", "")
+	b.kept += bytesPerStageByte * len(stages)
+	if err := b.afford(b.kept, 0); err != nil {
+		return err
+	}
+	if err := json.Unmarshal([]byte(stages), &r.Stages); err != nil {
+		return fmt.Errorf("its stages: %w", err)
+	}
+	// Every stage then has a result for each column. That it has its operands is checked with the card.
+	keepsValuesApart := func(s receipt.Stage) bool {
+		return slices.Contains(elementwiseStages, s.Op) && s.Group == 0 && (len(s.Values) == 0 || len(s.Values) == len(r.Columns))
+	}
+	if slices.ContainsFunc(r.Stages, func(s receipt.Stage) bool { return !keepsValuesApart(s) }) {
+		return errors.New("each of its stages must be elementwise, and its constants must be one for each column")
+	}
+	b.values[n.Out[0]] = b.addReading(in, r, len(r.Columns))
+	return nil
+}
+
 func (b *builder) addReading(in *input, r receipt.Reading, width int) *value {
-	in.Readings = []receipt.Reading{r}
-	var numbers model.TensorID
+	in.Readings = append(in.Readings, r)
 	if !in.Varies() {
-		in.codes, numbers = b.Read(r, width)
+		codes, numbers := b.Read(r, width)
+		in.codes = append(in.codes, codes)
 		return &value{id: numbers}
 	}
-	in.codes, numbers = b.ReadEach(r, 1)
+	codes, numbers := b.ReadEach(r, 1)
+	in.codes = append(in.codes, codes)
 	return &value{id: b.Reshape(numbers, b.length), varies: 1}
 }
 
@@ -124,6 +157,6 @@ func (b *builder) write(n *onnx.Node, x *value) error {
 	if isClass := onnx.Attribute(n, "then", "") == "ArgMax"; port.Datatype != "FP32" && !(isClass && port.Datatype == "INT64") {
 		return errors.New("an output must be float32, or the int64 of an ArgMax")
 	}
-	b.outputs[port.Name] = &output{port, codes}
+	b.outputs[port.Name] = &output{port, []model.TensorID{codes}}
 	return nil
 }

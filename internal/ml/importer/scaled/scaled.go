@@ -9,6 +9,7 @@
 //
 //	Read       an input's integers, from 0 to max, along one axis
 //	Quantize   an input's floats, each over 2^exponent, rounded, plus 2^15. The card reports one that is then beyond 16 bits
+//	Compute    the card's stages, as JSON, of some columns of an input, rounded, plus zero. The card reports one that is then below 0 or over max
 //	Sum        the terms of an equation such as "oc,cT+o->oT", each with a coefficient. A capital names an axis that varies in length
 //	Divide, Gather, Curve, Softmax     the ops of package model
 //	Max        the greatest along the last axis, of values that are not negative
@@ -133,6 +134,8 @@ func (b *builder) apply(n *onnx.Node) error {
 		return b.read(n)
 	case n.Op == "Quantize":
 		return b.quantize(n)
+	case n.Op == "Compute":
+		return b.computeInCard(n)
 	}
 	var in []*value
 	for _, name := range n.In {
@@ -195,14 +198,14 @@ func (b *builder) finish() (*model.Model, error) {
 		if in.Readings == nil { // No output depends on it. A port must have a code, so it gets one that is always 0.
 			b.addReading(in, receipt.Reading{Columns: []int{0}, Stages: []receipt.Stage{{Op: "Constant", Values: []float64{0}}}}, 1)
 		}
-		ports[0], codes[0] = append(ports[0], in.Port), append(codes[0], in.codes)
+		ports[0], codes[0] = append(ports[0], in.Port), append(codes[0], in.codes...)
 	}
 	for _, v := range b.Outputs {
 		out := b.outputs[v.Name]
 		if out == nil {
 			return nil, fmt.Errorf("output %.80q: no Write gives it", v.Name)
 		}
-		ports[1], codes[1] = append(ports[1], out.Port), append(codes[1], out.codes)
+		ports[1], codes[1] = append(ports[1], out.Port), append(codes[1], out.codes...)
 	}
 	b.Name = "marks"
 	b.raise()

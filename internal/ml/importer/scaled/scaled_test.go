@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/exact/exacttest"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/scaled"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -279,6 +280,65 @@ func TestAnOverflowMarksOnlyItsOwnRequest(t *testing.T) {
 	}
 }
 
+// feature reads two columns of a new input through some stages, as the integers from -2 to 5.
+func (a *author) feature(stages string) string {
+	if len(a.Inputs) == 2 {
+		a.Inputs = append(a.Inputs, onnx.Value{Name: "facts", Type: onnx.Float, Dims: []int{1, 3}})
+	}
+	return a.Node("Compute", synth.Attributes{"columns": []int{2, 0}, "stages": stages, "zero": 2, "max": 7}, "facts")
+}
+
+func TestTheCardComputesFunctionsOfFeaturesBeforeItRoundsThem(t *testing.T) {
+	a := newAuthor(1)
+	over, floor := a.feature(`[{"op": "Constant", "values": [65, 0.1]}, {"op": "Less", "in": [1, 0]}]`), a.feature(`[{"op": "Floor"}]`)
+	a.Write("y", a.Sum("a+a+K+->za", []int{100, 1, 0, -202}, over, floor, a.made[0].name), 2, 0, "")
+	file := a.Encode()
+	m, err := importer.Import(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	card := receipt.PortsCard(m.Inputs, m.Outputs)
+	var requests []*receipt.Request
+	for facts, want := range map[[3]float64][3]float64{{0.1, 9, 3.9}: {3, 0, 0}, {0.10001, 9, 65}: {5, 100, 1}, {-1.5, 0, 65.00001}: {105, -2, 1}} {
+		r := a.request(8)
+		r.Inputs = append(r.Inputs, receipt.Tensor{Name: "facts", Datatype: "FP32", Shape: []int{1, 3}, Data: facts[:]})
+		claim, err := card.Quantize(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		y := card.Dequantize(m.Run([][]byte{claim.Codes})[0])[0].Data
+		if got := [3]float64{y[0], y[1], float64(len(claim.Saturated))}; got != want {
+			t.Errorf("%v gives the outputs and the count of marks %v, and not %v", facts, got, want)
+		}
+		requests = append(requests, r)
+	}
+	exacttest.New(t).AddSource(t, file, m, requests)
+}
+
+// The work is counted, so the callback sees how long the import would take without waiting for it.
+func TestARangeIsChargedForEachChannel(t *testing.T) {
+	const width, nodes = 1 << 12, 10
+	a := newAuthor(1)
+	ones := a.Constant(onnx.Int16, func(int) float64 { return 1 }, width)
+	x := a.Node("Gather", nil, a.Constant(onnx.Int16, func(int) float64 { return 1 }, width, 2), a.made[1].name)
+	for range nodes {
+		x = a.Sum("aT,a->aT", []int{1}, x, ones)
+	}
+	a.Write("y", a.Sum("aT->z", []int{1}, x), 1, 0, "")
+	graph, err := onnx.Read(a.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	charged := 0
+	if _, err := scaled.Import(graph, &model.Shelf{}, func(_, work int) error { charged += work; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	// A channel takes as long as some tens of a table's cells, which are the unit of work.
+	if least := 32 * width * nodes * len(classes); charged < least {
+		t.Errorf("the import was charged %d, and not at least %d", charged, least)
+	}
+}
+
 func TestWhatCouldOverflowOrDependOnTheClassIsRefused(t *testing.T) {
 	all := func(a *author, v float64, dims ...int) string {
 		return a.Constant(onnx.Int16, func(int) float64 { return v }, dims...)
@@ -308,6 +368,11 @@ func TestWhatCouldOverflowOrDependOnTheClassIsRefused(t *testing.T) {
 		"from 1 to 8 axes": func(a *author) string {
 			return a.Node("Curve", synth.Attributes{"finest": 0, "digits": 1, "first": 0}, a.made[1].name, all(a, 1))
 		},
+		"tokens of shape [70000]": func(a *author) string { // a token that is too wide to be fitted
+			return a.Node("Fit", nil, a.Node("Gather", nil, all(a, 1, 70_000, vocabulary), a.made[0].name))
+		},
+		"must be elementwise":    func(a *author) string { return a.feature(`[{"op": "Sum"}]`) },
+		"one for each column":    func(a *author) string { return a.feature(`[{"op": "Constant", "values": [1]}]`) },
 		"computes on a constant": func(a *author) string { return a.Node("Fit", nil, all(a, 1, 4, 8)) },
 	} {
 		a := newAuthor(1)

@@ -159,13 +159,23 @@ func (b *builder) emitSum(y *value, shape tensor.Shape, terms []term) error {
 	return nil
 }
 
+// rangeWork is for bounding one term in one channel, or in one row of a constant.
+const rangeWork = 32
+
 func (b *builder) intervalWork(shape tensor.Shape, terms []tensor.Term) (work int) {
 	for _, t := range terms {
-		work += shape[0]
+		work += rangeWork * shape[0]
 		for _, f := range t.Factors {
-			if b.Tensor(f.Tensor).Constant != nil {
-				work += b.Shape(f.Tensor).Len()
+			if b.Tensor(f.Tensor).Constant == nil {
+				continue
 			}
+			rows := 1
+			for variable, length := range shape {
+				if f.Uses(variable) {
+					rows *= length
+				}
+			}
+			work += b.Shape(f.Tensor).Len() + rangeWork*rows
 		}
 	}
 	return work

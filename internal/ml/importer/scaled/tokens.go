@@ -35,6 +35,9 @@ func (b *builder) fit(x *value) ([]*value, error) {
 		return nil, errTokens
 	}
 	m, e, scaling := b.Fit(x.id, Norm)
+	if err := b.Err(); err != nil {
+		return nil, err
+	}
 	overflows := b.Gather(b.list("overflows", func() []int32 { return append(make([]int32, scaling.MaxShift()+1), 1) }), e)
 	return []*value{b.scaledLike(x, m), b.ofTokens(x, e)}, b.mark(b.ofTokens(x, overflows))
 }
