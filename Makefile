@@ -6,7 +6,7 @@ export CGO_ENABLED := 0
 # fetches and runs the release that go.mod names.
 export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
 
-.PHONY: build wasm wasi jar java kafka wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-java lint-python lint-vulnerabilities clean
+.PHONY: build wasm wasi jar java kafka wheel npm nodejs release image demo test compiled test-services test-others test-computing test-lint test-short test-race check models bench-models check-floats check-importer check-frames check-large check-prepare check-unseen check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills check-stalls check-noise checked thorough fuzz mutate system-packages chromium cc iproute2 servers postgresql prometheus podman lint lint-go lint-java lint-python lint-vulnerabilities clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -145,7 +145,7 @@ SEED ?= 1
 ROUNDS ?= 7
 # The parts judge time, so they run one at a time. Each is made even if one before it has failed.
 check:
-	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes \
+	$(MAKE) -k -j1 check-race check-floods check-floats check-importer check-frames check-large check-prepare check-unseen check-fitted check-trained check-damage check-worlds check-autoscale check-external check-cold check-kubernetes \
 		check-faults check-drills check-stalls check-noise check-promises check-histories
 
 # What clients feel when one node fails, on one site and across three regions. It needs five idle processors.
@@ -315,6 +315,11 @@ check-prepare: .venv/torch build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/ml/importer -run Prepared -float $(CURDIR)/.cache/float
 	SLICEPROOF_THOROUGH=1 FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests \
 		.venv/bin/python -B -m unittest modules test_fidelity test_prepare.EitherInFloatsTest test_prepare.QuantizedTest.test_exported_models_are_accurate
+
+# Random modules, models of lines and transformers, against their own answers to odd requests. It takes two core-hours.
+check-unseen: .venv/torch build
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src OMP_NUM_THREADS=1 .venv/bin/python -B python/tests/random_lengths.py 0 1999 8
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src OMP_NUM_THREADS=1 .venv/bin/python -B python/tests/random_modules.py 0 999 8
 
 # The guide to pretrained models, and its tables. It downloads 4 GB of models from Hugging Face, and takes two core-hours.
 check-trained: .venv/torch build

@@ -22,8 +22,8 @@ TIES = 0.25  # a tolerance for models of few distinct values, many of whose requ
 CASES: dict[str, Callable[[], Case]] = {}
 
 
-def reseed() -> None:
-    random.bit_generator.state = np.random.default_rng(0).bit_generator.state
+def reseed(seed: int = 0) -> None:
+    random.bit_generator.state = np.random.default_rng(seed).bit_generator.state
 
 
 def normal(*shape: int) -> Array:

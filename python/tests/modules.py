@@ -1,5 +1,6 @@
 """PyTorch modules as the model of prepare. make check-prepare runs this, since make test has no PyTorch."""
 
+import functools
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -9,8 +10,11 @@ from typing import Any
 import numpy as np
 import pandas as pd
 import torch
+import transformers
 
 import sliceproof
+import unseen
+from random_modules import CATEGORIES, OTHER_STEPS, RULES, STEPS, Net
 
 LINES = {"amounts": [np.float32(np.arange(2 * n).reshape(n, 2) % 5) for n in (4, 2, 6, 3)]}
 
@@ -36,9 +40,9 @@ class Modules(unittest.TestCase):
 
     def test_a_branch_that_the_export_left_out_is_refused(self) -> None:
         for reason, pool in {
-            r"at the lengths \[33, 45, 64\]": lambda h: h.sum(1) if h.shape[1] > 32 else h.mean(1),
-            r"at the lengths \[1\]": lambda h: h[:, 0] * 2 if h.shape[1] == 1 else h.mean(1),
-            r"at the lengths \[33\]": lambda h: h.sum(1) if 32 < h.shape[1] < 40 else h.mean(1),  # which lies between two rungs
+            "something else at the length 33 ": lambda h: h.sum(1) if h.shape[1] > 32 else h.mean(1),
+            "differs from its forward .* requests of the length 1[.]": lambda h: h[:, 0] * 2 if h.shape[1] == 1 else h.mean(1),
+            "at the length 33 than": lambda h: h.sum(1) if 32 < h.shape[1] < 40 else h.mean(1),  # which lies between two rungs
             "fails at the length 64": lambda h: (h + torch.ones(40, 3)[: h.shape[1]]).mean(1),
         }.items():
             with self.subTest(reason), self.assertRaisesRegex(sliceproof.Refused, reason):
@@ -110,6 +114,85 @@ class Frames(unittest.TestCase):
         torch.save(layer.state_dict(), folder / "weights.pt")
         with self.assertRaisesRegex(sliceproof.Refused, "weights and no module"):
             sliceproof.prepare(folder / "weights.pt", self.numbers, self.out, trust_pickle=True)
+
+
+class Exports(unittest.TestCase):
+    """What the exporter would lose."""
+
+    def setUp(self) -> None:
+        torch.manual_seed(0)
+        self.random, self.folder = np.random.default_rng(0), Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.out = self.folder / "prepared.onnx"
+
+    def drawn(self, module: Any, samples: list[Any], later: list[Any], **options: Any) -> unseen.Drawn:
+        return unseen.Drawn("", module, samples, later, True, options, lambda request: module.eval()(*map(torch.tensor, request.values())).detach().numpy())
+
+    def check(self, drawn: unseen.Drawn, marked: int) -> None:
+        self.assertEqual(unseen.differences(drawn, unseen.prepare(drawn, self.folder)), ([], marked))
+
+    def rows(self, count: int, *shape: int) -> list[Any]:
+        return [{"amounts": np.float32(self.random.uniform(0.01, 1, (*shape, 2))), "kind": np.asarray(self.random.integers(0, 5, shape))} for _ in range(count)]
+
+    def test_an_index_that_the_module_refuses_is_marked(self) -> None:
+        for category in CATEGORIES:
+            for bits in None, 16:
+                with self.subTest(category, bits=bits):
+                    later = [row | {"kind": np.array(kind)} for row, kind in zip(self.rows(3), (4, -1, 5), strict=True)]
+                    self.check(self.drawn(Net(lambda x: x, category), self.rows(300), later, bits=bits), 1 if category == "an index" else 2)
+
+    def test_a_step_is_the_modules_on_values_that_no_sample_has(self) -> None:
+        for name, amounts, marked in [
+            ("a cleaned logarithm", [0, 1], 0),
+            ("a factor near 1", [0.1, 0.0999999], 0),
+            ("a whole quotient", [1, 0.5], 0),
+            ("a remainder", [1, 0.5], 0),
+            ("a quotient of tensors", [1, 0.5], 1),
+            ("heaviside", [np.nan, 1], 1),
+            ("logit", [np.nan, 1], 1),
+            ("an assertion", [-1, 1], 1),
+        ]:
+            with self.subTest(name):
+                module = Net(functools.partial((STEPS | OTHER_STEPS)[name], c=0.1), "an index")
+                self.check(self.drawn(module, self.rows(5), [self.rows(1)[0] | {"amounts": np.float32(amounts)}]), marked)
+
+    def test_a_branch_that_a_try_hides_is_refused(self) -> None:
+        with self.assertRaisesRegex(sliceproof.Refused, "inside a try"):
+            unseen.prepare(self.drawn(Net(functools.partial(OTHER_STEPS["a hidden branch"], c=0), "an index"), self.rows(5), []), self.folder)
+
+    def test_a_branch_on_the_length_is_refused_though_no_sample_shows_it(self) -> None:
+        for name in "a cut", "a rule for one length", "a rule for multiples":
+            with self.subTest(name), self.assertRaisesRegex(sliceproof.Refused, "something else at the length 1[23]"):
+                module = Net(lambda x: x, "an index", lambda h, name=name: RULES[name](h, 12).amax(1))
+                unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
+
+    def test_a_mask_that_hides_every_token_has_the_modules_answer_in_floats(self) -> None:
+        config = transformers.BertConfig(vocab_size=9, hidden_size=8, num_hidden_layers=1, num_attention_heads=2, intermediate_size=8, initializer_range=0.5)
+        module = transformers.BertForSequenceClassification(config).eval()
+        samples = [{"input_ids": self.random.integers(0, 9, 4), "attention_mask": np.int64([1, 1, 1, 0])} for _ in range(5)]
+        drawn = self.drawn(module, samples, [samples[0] | {"attention_mask": np.zeros(4, np.int64)}])
+        drawn.answer = lambda request: module(*map(torch.tensor, request.values())).logits.detach().numpy()
+        self.check(drawn, 0)
+
+    def test_all_samples_decide_an_inputs_type(self) -> None:
+        samples = [{"amounts": np.array([[4, 1]]), "kind": np.array([1])}, {"amounts": np.array([[9.5, 20], [1, 2]]), "kind": np.array([3, 0])}]
+        typed = [each | {"amounts": np.float32(each["amounts"])} for each in samples]
+        drawn = self.drawn(Net(torch.log1p, "an embedding", lambda h: h.mean(1)), samples, typed, max_length=8)
+        out, drawn.samples = unseen.prepare(drawn, self.folder), typed
+        self.assertEqual(unseen.differences(drawn, out), ([], 0))
+
+    def test_a_module_may_be_written_for_one_request(self) -> None:
+        module = Pooled(lambda h: h[0].sum(0)[None])
+        self.check(self.drawn(module, *([{"amounts": row["amounts"]} for row in self.rows(5, 3)] for _ in range(2))), 0)
+
+    def test_a_frame_has_a_claims_lines_and_its_facts(self) -> None:
+        class Claim(torch.nn.Module):
+            def forward(self, lines: Any, facts: Any) -> Any:
+                return lines.mean(1) * facts[:, :2] + facts[:, 2:]
+
+        for lines in [[9.5, 20, 1], [4]], [[9.5, 2], [4, 1]]:  # In the second, the facts are the longest input.
+            frame = pd.DataFrame({"billed": lines, "paid": [[1] * len(each) for each in lines], "age": [30, 41], "tenure": [2.0, 7.0], "limit": [1, 0]})
+            sliceproof.prepare(Claim(), frame, self.out, max_length=8, columns={"lines": ["billed", "paid"], "facts": ["age", "tenure", "limit"]}, quiet=True)
+            np.testing.assert_allclose(sliceproof.run(self.out, frame)["prediction"], [[np.mean(lines[0]) * 30 + 1, 3], [np.mean(lines[1]) * 41, 7]], 1e-6)
 
 
 if __name__ == "__main__":

@@ -1,49 +1,43 @@
-"""Trying a file at lengths that no sample has.
+"""Making requests of lengths that no sample has.
 
-Every exporter traces a module at one length, and may lose a branch that it takes at another. Samples of ten lines won't show that,
-nor an error that grows with the length. So one sample is cut or repeated to each length of a ladder.
+Samples of ten lines won't show an error that grows with the length, nor a rule for late lines. So there are requests for each rung of a ladder.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
-from .graph import Array, Unsupported
+from .graph import Array
+from .preparation import Request
 
-_WORST = 10  # times the tolerance: the error that one request of a quantized file may have
-_NOISE = 2.0**-14  # of an output's size
+_MAX_CONSTANTS = 8
 
 
-def lengths(max_length: int) -> list[int]:
-    """Returns lengths from 1 to the greatest, each about 1.4 times the last."""
+def lengths(max_length: int, constants: Iterable[float] = ()) -> list[int]:
+    """Returns lengths from 1 to the greatest, each about 1.4 times the last, and those at and beside some of a model's constants."""
     rungs = [max_length]
     while rungs[-1] > 1:
         rungs.append(min(rungs[-1] - 1, round(rungs[-1] * 0.7)))
-    return rungs[::-1]
+    whole = [int(c) for c in constants if c % 1 == 0 and 2 < c <= max_length][:_MAX_CONSTANTS]
+    return sorted({*rungs, *(min(c + step, max_length) for c in whole for step in (-1, 0, 1))})
 
 
-def at_length(request: Mapping[str, Array], axes: Mapping[str, int], length: int) -> dict[str, Array]:
+def at_length(request: Request, axes: Mapping[str, int], length: int) -> dict[str, Array]:
     """Repeats a request's positions, or keeps only the first."""
     return {name: x.take(np.arange(length), axes[name], mode="wrap") if name in axes else x for name, x in request.items()}
 
 
-def check(name: str, rungs: Sequence[int], expected: Array, ours: Array, tolerance: float, *, is_quantized: bool = False) -> None:
-    """Holds each rung's output to the original's alone, since a mean would hide one length among many samples.
+def length_of(request: Request, axes: Mapping[str, int]) -> int:
+    return next(int(request[name].shape[axis]) for name, axis in axes.items())
 
-    The arrays begin with a row for each rung. Any further rows of expected are the samples', and only add to the spread."""
-    if not rungs:
-        return
-    expected = expected.reshape(len(expected), -1)
-    ours = ours[: len(rungs)].reshape(len(rungs), -1)
-    if expected.dtype.kind == "f":
-        expected = np.nan_to_num(expected.astype(np.float64))
-        allowed = max((_WORST if is_quantized else 1) * tolerance * np.sqrt(expected.var(0).mean()), _NOISE * np.sqrt(np.mean(expected**2)))
-        wrong = np.flatnonzero(np.sqrt(np.mean((np.nan_to_num(ours.astype(np.float64)) - expected[: len(rungs)]) ** 2, 1)) > allowed)
-    else:
-        wrong = np.flatnonzero((ours.astype(expected.dtype) != expected[: len(rungs)]).any(1))
-        wrong = wrong[:0] if is_quantized and len(wrong) == 1 else wrong  # Rounding may decide a near tie.
-    if len(wrong):
-        raise Unsupported(
-            f"its output {name!r} would differ from the original's at the lengths {np.take(rungs, wrong).tolist()}. "
-            "A model may take a mean over the positions, but may not otherwise compute with their number, or branch on it"
-        )
+
+def requests(samples: Sequence[Request], axes: Mapping[str, int], rungs: Iterable[int]) -> list[Request]:
+    """Makes a request of each length. It begins as some sample does, and goes on with the positions of others, since a repeat has the same maximum."""
+    random, made = np.random.default_rng(0), list[Request]()
+    for n in rungs:
+        parts, missing = [], n
+        while missing > 0:
+            parts.append(samples[int(random.integers(len(samples)))])
+            missing -= length_of(parts[-1], axes)
+        made.append(at_length({**parts[0], **{name: np.concatenate([part[name] for part in parts], axis) for name, axis in axes.items()}}, axes, n))
+    return made

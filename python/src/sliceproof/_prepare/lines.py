@@ -1,11 +1,15 @@
 """Preparing a model whose requests vary in length, in floats, such as one that scores a claim's lines (docs/guides/lengths.md).
 
 The plain graph has fixed shapes. So the model is written out at two odd lengths, and each file is then freed of its length. The two
-files must come out the same, or else the model depends on the length in some other way. The importer checks the rest.
+files must come out the same, or else the model depends on the length in some other way. The second length is over the greatest, so that
+its file has every position that a request may have. The importer checks the rest.
 """
 
+import functools
+import itertools
 import json
-from collections.abc import Callable, Mapping
+import math
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,14 +19,15 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper, numpy_helper
 
 from .._ragged import ragged
-from . import floats, ladder, large, ports, sweep
+from . import doubles, floats, ladder, large, made, ports, sweep
+from .comparison import Kind, OfSpread, Trials, compare
 from .exported import make_exact
 from .graph import Array, Unsupported
-from .preparation import Preparation, run_file
-from .report import Report, compare, misses
+from .preparation import Preparation
+from .report import Report
 
 KEY, AXIS = "sliceproof.lengths", "length"
-_PRIMES = 101, 103, 107, 109, 113, 127, 131, 137
+_LEAST_WRITTEN = 100  # A length above this is unlike a model's other sizes.
 _MAX_TRIED = 200
 _ADVICE = "With max_length, a model in floats may do the same for each position, and then take their sum, mean, maximum or softmax"
 
@@ -32,6 +37,17 @@ def classes(max_length: int) -> list[int]:
     powers = [1 << k for k in range(2, (max_length - 1).bit_length())][-5:]
     between = [length for power in powers if 96 <= (length := power * 3 // 2) < 0.9 * max_length][-2:]
     return sorted([*powers, *between, max_length])
+
+
+def cast(name: str, values: Any, dtype: np.dtype[Any]) -> Array:
+    """Gives samples their input's type. That may round a float, and must change no other value."""
+    if dtype.kind not in "iub":
+        return np.asarray(values, dtype)
+    with np.errstate(invalid="ignore"):
+        typed = (given := np.asarray(values)).astype(dtype)
+    if (changed := given[typed != given]).size:
+        raise ValueError(f"the model takes {dtype} for {name!r}, and a sample has {changed[0]}")
+    return typed
 
 
 def read_samples(model: onnx.ModelProto, samples: Any, max_length: int) -> tuple[list[dict[str, Array]], dict[str, int]]:
@@ -45,9 +61,9 @@ def read_samples(model: onnx.ModelProto, samples: Any, max_length: int) -> tuple
         if (batch := len(dims) - rank) not in (0, 1) and (rank, len(dims)) != (0, 2):
             raise ValueError(f"a sample of {value.name!r} has {rank} axes, and the model takes {[d or None for d in dims]}")
         if rank and not dims[batch]:
-            axes[value.name], rows = batch, ragged(value.name, samples[value.name], lambda positions, dtype=dtype: np.asarray(positions, dtype))  # type: ignore[misc]
+            axes[value.name], rows = batch, ragged(value.name, samples[value.name], functools.partial(cast, value.name, dtype=dtype))
         else:
-            rows = np.asarray(list(samples[value.name]), dtype)
+            rows = cast(value.name, list(samples[value.name]), dtype)
         claims[value.name] = [np.reshape(row, (1,) * batch + np.shape(row)) for row in rows]
     if not axes:
         raise Unsupported("max_length is given, and no input has an open dimension after the batch: export it with a dynamic axis for the length")
@@ -144,13 +160,23 @@ class _Freeing:
         return large.with_constants(self.model, constants)
 
 
+def _written_lengths(taken: Collection[float], max_length: int) -> list[int]:
+    """Returns two primes that are none of a model's sizes and constants, so that each stands only for the length."""
+
+    def prime_over(least: int) -> int:
+        return next(n for n in itertools.count(least + 1) if n not in taken and all(n % d for d in range(2, math.isqrt(n) + 1)))
+
+    return [first := prime_over(_LEAST_WRITTEN), prime_over(max(first, max_length))]
+
+
 def prepare(
     model: onnx.ModelProto, samples: Any, labels: ArrayLike | None, max_length: int, save: Callable[[onnx.ModelProto], Path], tolerance: float
 ) -> Report:
     """Saves the file. It raises Unsupported if that doesn't give the original's outputs, at the samples' lengths and at those of a ladder."""
     requests, axes = read_samples(model, samples, max_length)
     sizes = {size for t in model.graph.initializer for size in t.dims} | {size for x in requests[0].values() for size in x.shape[2:]}
-    files, primes = [], [prime for prime in _PRIMES if prime not in sizes][:2]
+    constants = made.constants_of(model)
+    files, primes = [], _written_lengths({*sizes, *constants}, max_length)
     for length in primes:
         stretched = [ladder.at_length(request, axes, length) for request in (requests[0], requests[-1])]
         try:
@@ -160,31 +186,20 @@ def prepare(
         if any(length in t.shape for t in p.results):
             raise Unsupported("an output's length can't vary: end the model in a sum, a mean or a maximum over the positions")
         files.append(_Freeing(floats.written(p), axes, length).freed())
-    if len(files) < 2 or files[0] != files[1] or not p.original:
+    if files[0] != files[1] or not p.original:
         raise Unsupported(f"it treats some positions unlike others, or computes on their number. {_ADVICE}")
     sweep.check(p.model, {x.value.name: (x.tensor, x.samples.dtype) for x in p.inputs}, axes, [*primes, *range(1, max_length + 1)])
     helper.set_model_props(files[0], {entry.key: entry.value for entry in files[0].metadata_props} | {KEY: json.dumps(classes(max_length))})
 
     rows = np.sort(np.random.default_rng(0).permutation(len(requests))[:_MAX_TRIED])
-    rungs = ladder.lengths(max_length)
-    tried = [requests[row] for row in rows] + [ladder.at_length(requests[0], axes, length) for length in rungs]
+    tried, rungs, original = [requests[row] for row in rows], ladder.lengths(max_length, constants), functools.partial(p.answer, functools.partial(p.original.run, None))
+    groups = [Trials.of("samples", Kind.SAMPLES, tried, original), *made.odd(tried, constants, _MAX_TRIED // 2, original)]
+    groups += [Trials.of(f"requests of the length {n}", Kind.ODD, [each], original) for n, each in zip(rungs, ladder.requests(requests, axes, rungs), strict=True)]
     try:
         make_exact(path := save(files[0]))
-        proved = run_file(path, {f"sample-{i}": request for i, request in enumerate(tried)}, [value.name for value in p.outputs])
     except Unsupported as reason:
         raise Unsupported(f"{reason}. {_ADVICE}") from None
-    if not (right := ~proved.marked).any():
-        raise Unsupported("every sample has a result that is marked")
-    expected = [np.stack(y) for y in zip(*(list(map(ports.as_array, p.original.run(None, request), p.results)) for request in tried), strict=True)]
-
-    def accuracies(some: Array, labels: Array | None) -> dict[str, Any]:
-        return {value.name: compare(x[some], y.reshape(x.shape)[some], labels) for value, x, y in zip(p.outputs, expected, proved.outputs, strict=True)}
-
-    own, made = np.flatnonzero(right[: len(rows)]), np.flatnonzero(right[len(rows) :])
-    for value, x, y in zip(p.outputs, expected, proved.outputs, strict=True):
-        ladder.check(value.name, [rungs[i] for i in made], x[[*made + len(rows), *own]], y[made + len(rows)], tolerance)
-    if wrong := misses(accuracies(right, None), tolerance):
-        raise Unsupported(f"the new file differs from the original: {wrong[0]}")
-    measured = accuracies(own, None if labels is None else np.asarray(labels).reshape(-1)[rows[own]])
+    known, shaken = None if labels is None else np.asarray(labels).reshape(-1)[rows], functools.partial(p.answer, doubles.shaken(p.model))
+    verdict = compare(path, groups, [value.name for value in p.outputs], OfSpread(tolerance), labels=known, shaken=shaken)
     notes = [f"That is at the length {max_length}. A request is proved in the least of the classes {classes(max_length)} that holds it, or in a longer one."]
-    return Report(measured, None, 0, len(rows), notes, {}, len(rows) - len(own), proved.row_cost)
+    return Report(verdict.outputs, None, 0, len(rows), notes, {}, int(verdict.marked.sum()), verdict.row_cost, verdict.differing)

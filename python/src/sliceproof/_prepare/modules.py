@@ -1,14 +1,17 @@
 """Exporting a PyTorch module, such as a model from Hugging Face, so that it can be prepared as any ONNX file is."""
 
 import contextlib
+import functools
 import importlib
 import inspect
 import io
 import itertools
+import json
 import logging
 import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -17,15 +20,24 @@ import onnx
 
 from .._categories import resolved
 from .._objects import Table, as_table
-from . import ladder
+from .._ragged import ragged
+from . import forward, ladder
 from .columns import Columns
+from .convert import REQUIRES
 from .graph import Array, Unsupported
-from .writer import session
+from .preparation import Request
 
-_MAX_TRIED, _MAX_VALUES = 500, 1 << 17  # of the samples on which the export is compared with forward
 _MAX_TYPINGS = 16
-_NEAR = 1e-4  # of an output's size. Two libraries' float32 sums differ by far less, and a misread step by far more
+_LEAST_TRACED = 3  # The exporter takes a length of 1 for a fixed one.
 _MOVES = ("Reshape", "Squeeze", "Unsqueeze", "Flatten", "Identity", "Cast", "Gather", "Slice")
+
+
+@dataclass
+class Export:
+    model: onnx.ModelProto
+    samples: dict[str, Any]  # by its inputs' names
+    columns: Columns | None
+    note: str  # for the report
 
 
 def is_module(model: Any) -> bool:
@@ -66,6 +78,15 @@ def _numbers(name: str, rows: Any) -> Array:
     return values
 
 
+def _rows(name: str, rows: Any) -> Sequence[Array]:
+    """Returns the samples of one argument, which may differ in length. All have one type. Each column of a table has a value, or one for each position."""
+    if (table := as_table(rows)) is not None:
+        return [np.stack(cells, -1) for cells in zip(*(_rows(name, table[label]) for label in table.columns), strict=True)]
+    if not np.ndim(next(iter(rows))):
+        return list(_numbers(name, rows))
+    return list(ragged(name, rows, functools.partial(_numbers, name)))
+
+
 def _call(module: Any, tensors: Mapping[str, Any]) -> Any:
     """Gives forward its first arguments by position, since a module that torch.export has made takes no names for those."""
     parameters = inspect.signature(module.forward).parameters.values()
@@ -73,25 +94,31 @@ def _call(module: Any, tensors: Mapping[str, Any]) -> Any:
     return module(*(tensors[name] for name in first), **{name: x for name, x in tensors.items() if name not in first})
 
 
-def _as_taken(module: Any, rows: Mapping[str, Array]) -> dict[str, Any]:
-    """Returns tensors that forward takes. Whole numbers may be an embedding's indexes, or amounts that a table happens to hold as integers."""
-    torch, errors = sys.modules["torch"], []
-    for types in itertools.islice(itertools.product(*([torch.float32] if x.dtype.kind == "f" else [None, torch.float32] for x in rows.values())), _MAX_TYPINGS):
-        tensors = {name: torch.tensor(x, dtype=dtype) for (name, x), dtype in zip(rows.items(), types, strict=True)}
+def _taken_types(module: Any, request: Request) -> dict[str, np.dtype[Any]]:
+    """Returns types that forward takes. Whole numbers may be an embedding's indexes, or amounts that a table happens to hold as integers."""
+    torch, single, errors = sys.modules["torch"], np.dtype(np.float32), []
+    for types in itertools.islice(itertools.product(*([single] if x.dtype.kind == "f" else [x.dtype, single] for x in request.values())), _MAX_TYPINGS):
         try:
-            _call(module, {name: x[:1].clone() for name, x in tensors.items()})
+            _call(module, {name: torch.tensor(x.astype(dtype)) for (name, x), dtype in zip(request.items(), types, strict=True)})
         except Exception as error:  # noqa: BLE001 A module may raise anything.
             errors.append(error)
         else:
-            return tensors
+            return dict(zip(request, types, strict=True))
     raise ValueError(f"the module's own forward refuses the first sample: {errors[0]}") from errors[0]
 
 
-def _varying(samples: Mapping[str, Any]) -> list[str]:
-    """Lists the inputs whose samples differ in length. If none do, they have been padded, and are the longest."""
-    lengths = {name: [len(row) if np.ndim(row) else 0 for row in rows] for name, rows in samples.items()}
-    longest = max(lengths.values(), key=lambda each: (len(set(each)) > 1, sum(each)))
-    return [name for name, each in lengths.items() if each == longest and min(each) > 0]
+def _varying(rows: Mapping[str, Any], request: Request, answer: Callable[[Request], Any]) -> dict[str, int]:
+    """Returns the axis of each input whose samples differ in length. If none do, they have been padded: they are the longest that forward takes at another."""
+    lengths = {name: tuple(map(len, rows[name])) for name, x in request.items() if x.ndim > 1}
+    ranked = sorted(set(lengths.values()), key=lambda each: (len(set(each)) > 1, sum(each)), reverse=True)
+    choices = [{name: 1 for name, own in lengths.items() if own == each} for each in ranked]
+    if not choices:
+        raise ValueError("with max_length, some input must have a list or an array of positions for each sample")
+    if len(set(ranked[0])) == 1:
+        for axes in choices:
+            if forward.refusal(answer, ladder.at_length(request, axes, ladder.length_of(request, axes) - 1 or 2)) is None:
+                return axes
+    return choices[0]
 
 
 def _results(y: Any) -> dict[str, Any]:
@@ -118,52 +145,6 @@ def _quietly(module: Any) -> Iterator[None]:
             each.training = training
 
 
-def _edges(program: Any, max_length: int) -> set[int]:
-    """Returns the nearest lengths for which the exporter says that the module takes another branch than it traced."""
-    ranges = program.exported_program.range_constraints.values()
-    return {int(n) for each in ranges for n in (each.lower - 1, each.upper + 1) if 1 <= n <= max_length}
-
-
-def _check_lengths(answer: Callable[[int], Any], feeds: Callable[[int], dict[str, Array]], path: Path, rungs: Sequence[int], tolerance: float) -> None:
-    """Holds the file to the module itself, since an export follows only the branches that its one example took."""
-    file, runs = session(path), {}
-    for n in rungs:
-        if (theirs := answer(n)) is None or any(np.isnan(y).any() for y in theirs):
-            continue
-        try:
-            runs[n] = theirs, file.run(None, feeds(n))
-        except Exception as error:  # noqa: BLE001 ONNX Runtime's errors have no other class in common.
-            raise Unsupported(f"the module takes the length {n}, and its export doesn't: {error}") from None
-    for i, output in enumerate(file.get_outputs()):
-        if len({run[i].shape for pair in runs.values() for run in pair}) == 1:  # An output that varies is refused later.
-            expected, ours = (np.stack([pair[side][i] for pair in runs.values()]) for side in (0, 1))
-            ladder.check(output.name, list(runs), expected, ours, tolerance)
-
-
-def _check_samples(forward: Callable[..., Any], tensors: Mapping[str, Any], path: Path, tolerance: float) -> str:
-    """Holds the file, which takes one request, to the module's answers for a whole batch. Returns a note for the report."""
-    file, count, greatest = session(path), len(next(iter(tensors.values()))), 0.0
-    try:
-        runs = [file.run(None, {name: x[i : i + 1].numpy() for name, x in tensors.items()}) for i in range(count)]
-        answers = forward(*(x.clone() for x in tensors.values()))
-    except Exception as error:  # Either may raise anything.
-        raise Unsupported(f"the module or its export fails on the samples: {str(error).partition(chr(10))[0]}") from error
-    for output, answer, parts in zip(file.get_outputs(), answers, zip(*runs, strict=True), strict=True):
-        ours, expected = np.stack(parts).reshape(count, -1).astype(np.float64), answer.numpy().astype(np.float64)
-        if ours.size != expected.size:
-            raise Unsupported(f"its output {output.name!r} has no row for each request")
-        expected = expected.reshape(ours.shape)
-        errors, size = np.abs(ours - expected), np.sqrt(np.mean(np.nan_to_num(expected, posinf=0, neginf=0) ** 2))
-        agrees = (errors <= tolerance * np.maximum(np.abs(expected), size)) | (ours == expected) | np.isnan(ours) & np.isnan(expected)
-        if len(wrong := np.flatnonzero(~agrees.all(1))):
-            raise Unsupported(
-                f"its export differs from its forward by over {tolerance:g} on {len(wrong)} of {count} samples, such as row {wrong[0]}. "
-                "Perhaps it draws random numbers, or a row's answer depends on the others in the batch. A greater tolerance= writes the file anyway"
-            )
-        greatest = max(greatest, np.nan_to_num(errors).max())
-    return f"The original is PyTorch's export, which is within {greatest:.1g} of the module's own forward on {count} samples."
-
-
 def _name_probabilities(model: onnx.ModelProto, answer: Array) -> None:
     """A module doesn't say that it is a classifier. It is taken for one if it ends in a sigmoid or a softmax, or its answer adds up to 1."""
     makers, name = {out: node for node in model.graph.node for out in node.output}, "prediction"
@@ -175,22 +156,26 @@ def _name_probabilities(model: onnx.ModelProto, answer: Array) -> None:
         model.graph.output[0].name = "probabilities"
 
 
-def export(
-    module: Any, samples: Any, max_length: int | None, tolerance: float | None, columns: Columns | None, bound: Sequence[str], folder: Path
-) -> tuple[onnx.ModelProto, dict[str, Any], list[str]]:
-    """Returns the file, the samples by its inputs' names, and notes for the report. If requests vary, the axis after the batch is left open."""
-    torch, samples = importlib.import_module("torch"), _arguments(module, samples, columns, bound)
-    if any(p.dtype in (torch.float16, torch.bfloat16, torch.float64) for p in module.parameters()):
-        raise Unsupported("its weights have 16 or 64 bits, and a proof has float32: call its float() first")
-    tried, varying, notes = {}, _varying(samples) if max_length else [], []
-    if max_length:
-        for name, rows in samples.items():
-            row = np.asarray(rows.iloc[0] if hasattr(rows, "iloc") else rows[0])
-            tried[name] = (np.concatenate([row] * 3) if name in varying and len(row) < 3 else row)[None]  # The exporter takes a length of 1 for a fixed one.
-    else:
-        whole = {name: _numbers(name, rows) for name, rows in samples.items() if name not in bound}
-        count = np.clip(_MAX_VALUES // max(1, sum(x[:1].size for x in whole.values())), 2, _MAX_TRIED)
-        tried = {name: x[:count] for name, x in whole.items()}
+def _simplify(model: Any) -> None:
+    """Stands in for the exporter's optimizer, whose rules take a constant near 0 or 1 for that number, and so would drop an epsilon.
+
+    The one rule here changes only last bits, and saves a convolutional network in floats a tenth of its cost."""
+    names = "onnxscript.optimizer", "onnxscript.rewriter", "onnxscript.rewriter.rules.common", "onnx_ir.passes.common"
+    optimizer, rewriter, rules, passes = map(importlib.import_module, names)
+    optimizer.inline(model)
+    optimizer.fold_constants(model, onnx_shape_inference=True)
+    rewriter.rewrite(model, [rules.fuse_batchnorm_into_conv_rule])
+    tidying = passes.RemoveUnusedNodesPass(), passes.LiftConstantsToInitializersPass(True, 0), passes.DeduplicateInitializersPass()
+    for each in *tidying, passes.CommonSubexpressionEliminationPass(), passes.OutputFixPass(), passes.NameFixPass():
+        each(model)
+
+
+def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path) -> tuple[onnx.ModelProto, list[str], Any]:
+    """Returns the export, its values that are true unless the new file will mark a result by itself, and PyTorch's own program.
+
+    The export's metadata lists what else the module requires of a request."""
+    torch, tracing = sys.modules["torch"], importlib.import_module(".tracing", __package__)
+    traces = []
 
     class Named(torch.nn.Module):  # type: ignore[name-defined,misc]
         def __init__(self) -> None:
@@ -198,38 +183,62 @@ def export(
             self.inner, self.training = module, False
 
         def forward(self, *inputs: Any) -> tuple[Any, ...]:
-            return tuple(_results(_call(self.inner, dict(zip(example, inputs, strict=True)))).values())
+            with tracing.Tracing(is_quantized) as trace:
+                results = _results(_call(self.inner, dict(zip(example, inputs, strict=True))))
+            traces.append(trace)
+            return *results.values(), *(ok for ok, _ in trace.required), *trace.attending
 
-    def feeds(length: int) -> dict[str, Array]:
-        return ladder.at_length({name: x.numpy() for name, x in example.items()}, dict.fromkeys(varying, 1), length)
-
-    def answer(length: int) -> list[Array] | None:
-        """A module may have no answer to a short request, as if it picks the second token."""
-        try:
-            return [y.numpy() for y in Named()(*map(torch.tensor, feeds(length).values()))]
-        except Exception as error:  # A module may raise anything.
-            if length == max_length:
-                raise Unsupported(f"it fails at the length {length}, so give a smaller max_length: {str(error).partition(chr(10))[0]}") from error
-            return None
-
-    path = folder / "module.onnx"
-    with _quietly(module), torch.no_grad():
-        tensors = _as_taken(module, tried)
-        example = {name: x[:1].clone() for name, x in tensors.items()}
-        first = _results(_call(module, {name: x.clone() for name, x in example.items()}))
-        outputs = list(first)
-        open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in varying else None for name in example),) if max_length else None
-        try:
-            program = torch.onnx.export(Named(), tuple(example.values()), path, input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True)
-        except ModuleNotFoundError as missing:
-            raise Unsupported(f"PyTorch's exporter needs {missing.name}: install it") from None
-        except torch.onnx.OnnxExporterError as error:
-            raise Unsupported(f"PyTorch can't export it: {str(error.__cause__ or error).strip().splitlines()[0]}") from error
-        if max_length:
-            _check_lengths(answer, feeds, path, sorted({*ladder.lengths(max_length), *_edges(program, max_length)}), tolerance or 0.01)
-        else:
-            notes.append(_check_samples(Named(), tensors, path, tolerance or _NEAR))
+    open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in axes else None for name in example),) if axes else None
+    try:
+        program = torch.onnx.export(
+            Named(), tuple(map(torch.tensor, example.values())), input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True, optimize=False
+        )
+    except ModuleNotFoundError as missing:
+        raise Unsupported(f"PyTorch's exporter needs {missing.name}: install it") from None
+    except torch.onnx.OnnxExporterError as error:
+        raise Unsupported(f"PyTorch can't export it: {str(error.__cause__ or error).strip().splitlines()[0]}") from error
+    if traces[-1].errors:
+        raise Unsupported("it branches on a request's values, inside a try that hides the exporter's error: use torch.where")
+    _simplify(program.model)
+    program.save(path)
     model = onnx.load(path)
-    if outputs == ["prediction"]:
-        _name_probabilities(model, first["prediction"].detach().numpy())
-    return model, samples, notes
+    conditions = [value.name for value in model.graph.output[len(outputs) :]]
+    faults = {name: fault for name, (_, fault) in zip(conditions, traces[-1].required, strict=False)}
+    model.metadata_props.add(key=REQUIRES, value=json.dumps(faults))
+    del model.graph.output[len(outputs) :]
+    return model, conditions[len(faults) :], program.exported_program
+
+
+def export(
+    module: Any, samples: Any, is_quantized: bool, max_length: int | None, tolerance: float | None, columns: Columns | None, bound: Sequence[str], folder: Path
+) -> Export:
+    """Raises Unsupported unless the export has the module's answers. If requests vary, the axis after the batch is left open."""
+    torch, samples = importlib.import_module("torch"), _arguments(module, samples, columns, bound)
+    if any(p.dtype in (torch.float16, torch.bfloat16, torch.float64) for p in module.parameters()):
+        raise Unsupported("its weights have 16 or 64 bits, and a proof has float32: call its float() first")
+    rows = {name: _rows(name, given) if max_length else _numbers(name, given) for name, given in samples.items() if name not in bound}
+    if len({len(each) for each in rows.values()}) > 1:
+        raise ValueError("samples must have the same number of rows for each input")
+    if max_length:
+        columns = columns or {name: given.columns for name, given in samples.items() if isinstance(given, Table)}
+        samples = rows
+
+    def named(request: Request) -> dict[str, Array]:
+        return {name: y.numpy() for name, y in _results(_call(module, {name: torch.tensor(x) for name, x in request.items()})).items()}
+
+    def answer(request: Request) -> list[Array]:
+        return list(named(request).values())
+
+    with _quietly(module), torch.no_grad():
+        types = _taken_types(module, {name: np.asarray(each[0])[None] for name, each in rows.items()})
+        work, tried = forward.tried(sum(p.numel() for p in module.parameters()), rows, bool(max_length))
+        requests = [{name: np.asarray(each[row])[None].astype(types[name]) for name, each in rows.items()} for row in tried]
+        axes = _varying(rows, requests[0], answer) if max_length else {}
+        example = ladder.at_length(requests[0], axes, max(_LEAST_TRACED, ladder.length_of(requests[0], axes))) if axes else requests[0]
+        first = named(example)
+        model, unmarked, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
+        untraced = importlib.import_module(".tracing", __package__).untraced(program, max_length) if max_length else []
+        note = forward.compare(model, unmarked, answer, requests, work, tolerance, forward.Lengths(axes, max_length, untraced) if max_length else None)
+    if list(first) == ["prediction"]:
+        _name_probabilities(model, first["prediction"])
+    return Export(model, samples, columns, note)

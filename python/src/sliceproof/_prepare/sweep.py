@@ -10,7 +10,7 @@ without any request. Only three things may change with the length:
 """
 
 import copy
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -18,7 +18,7 @@ import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
-from .convert import OMITTED, Converter, Scope, Stopped, in_order, name_of, reads
+from .convert import OMITTED, Converter, Scope, Stopped, in_order, name_of, reads, requirements
 from .graph import Array, Tensor, Unsupported
 from .node import Node
 
@@ -26,7 +26,16 @@ _SHAPES = {("Reshape", 1), ("Expand", 1), ("Tile", 1), ("Split", 1), ("Slice", 2
 _MEANS = {"ReduceMean", "GlobalAveragePool"}
 _SMALL = 16  # values of a constant that may be a shape
 _NOISE = 1e-6  # A kernel may round the last few elements of an array in another way.
-_ADVICE = "A model may take a mean over the positions, but may not otherwise compute with their number, or branch on it"
+ADVICE = "A model may take a mean over the positions, but may not otherwise compute with their number, or branch on it"
+
+
+@dataclass
+class Findings:
+    """What the graph of one length doesn't say. A node goes by its name."""
+
+    counting: set[str] = field(default_factory=set)  # the nodes that take the length as a number, as a mean does
+    from_the_end: dict[tuple[str, int], bool] = field(default_factory=dict)  # by a node, and a position that it takes at the greatest length
+    tables: set[tuple[str, int]] = field(default_factory=set)  # each node that looks up a table with a row for each position, and the greatest length
 
 
 @dataclass
@@ -37,6 +46,7 @@ class _Step:
     kind: bytes  # the node without its names
     inputs: list[str]
     outputs: list[str]
+    picks: list[Tensor]
     choices: dict[Hashable, int] = field(default_factory=dict)  # which of several rules a thing has followed so far
 
 
@@ -47,6 +57,16 @@ def _key(x: Any, is_folded: bool) -> Hashable:
     if isinstance(x, np.ndarray) and x.size <= _SMALL:
         return x.shape, x.tobytes()
     return x.shape if isinstance(x, np.ndarray) and not is_folded else id(x)
+
+
+def _picks(results: Sequence[Any], first: int) -> list[Tensor]:
+    """Lists the tensors of one node that take a single place, or look up a table. Their numbers are over the first."""
+    pending, found = [x for x, _ in results], set()
+    while pending:
+        if isinstance(t := pending.pop(), Tensor) and t.number > first and t not in found:
+            found.add(t)
+            pending += t.tensors
+    return sorted((t for t in found if t.op == "Embed" or t.op == "Take" and len(t.attributes["indices"]) == 1), key=lambda t: t.number)
 
 
 def _dimensions(x: Any) -> list[int]:
@@ -64,8 +84,8 @@ class _Sweep:
     def __init__(self, model: onnx.ModelProto, inputs: Scope, axes: Mapping[str, int], greatest: int) -> None:
         self.converter, self.axes, self.greatest = Converter(model), axes, greatest
         self.longest, self.steps, self.reached = self._resized(dict(inputs) | {"": OMITTED}, greatest), list[_Step](), set(axes)
-        self.counting: set[str] = set()
-        self._trace(model.graph)
+        self.findings = Findings()
+        self._trace(model.graph, requirements(model))
 
     def _resized(self, scope: Scope, n: int) -> Scope:
         resized = dict(scope)
@@ -75,14 +95,14 @@ class _Sweep:
             y.shape, y.size = (*x.shape[:axis], n, *x.shape[axis + 1 :]), x.size // x.shape[axis] * n
         return resized
 
-    def _trace(self, graph: onnx.GraphProto) -> None:
+    def _trace(self, graph: onnx.GraphProto, more: Iterable[str] = ()) -> None:
         """Converts a graph at the greatest length, and lists its steps. An If becomes a check of its condition, and its branch."""
         for constant in graph.initializer:
             value = numpy_helper.to_array(constant)
             self.longest.setdefault(constant.name, (value, value.dtype))
-        for proto in in_order(graph.node, [output.name for output in graph.output]):
+        for proto in in_order(graph.node, [*(output.name for output in graph.output), *more]):
             if proto.op_type == "If":
-                self._note(proto, [])
+                self._note(proto, [], [])
                 branch = self._node(proto, self.longest).get("then_branch" if self.longest[proto.input[0]][0].all() else "else_branch")
                 self._trace(branch)
                 for x, y in zip(branch.output, proto.output, strict=True):
@@ -91,25 +111,30 @@ class _Sweep:
                 self._convert(proto)
 
     def _convert(self, proto: onnx.NodeProto) -> None:
-        results = self.converter.node(self._node(proto, self.longest), self.longest)
+        results, picks = self._results(proto, self.longest)
         names = [name or f"{proto.output[0]}/{i}" for i, name in enumerate(proto.output[: len(results)])]
         self.longest.update(zip(names, results, strict=False))
-        self._note(proto, names)
+        self._note(proto, names, picks)
+
+    def _results(self, proto: onnx.NodeProto, scope: Scope) -> tuple[list[Any], list[Tensor]]:
+        first = Tensor("Unknown", [], ()).number
+        results = self.converter.node(self._node(proto, scope), scope)
+        return results, _picks(results, first)
 
     def _node(self, proto: onnx.NodeProto, scope: Scope) -> Node:
         return Node(proto, [scope[name] for name in proto.input], self.converter.runtime)
 
-    def _note(self, proto: onnx.NodeProto, outputs: list[str]) -> None:
+    def _note(self, proto: onnx.NodeProto, outputs: list[str], picks: list[Tensor]) -> None:
         if self.reached.intersection(proto.input if proto.op_type == "If" else reads(proto)):
             if proto.op_type in ("Loop", "Scan"):
                 raise Unsupported(f"{name_of(proto)} is a loop that reads the positions, which max_length doesn't allow")
             kind = onnx.NodeProto(op_type=proto.op_type, domain=proto.domain, attribute=proto.attribute, output=[""] * len(outputs))
-            self.steps.append(_Step(proto, kind.SerializeToString(), list(proto.input), outputs))
+            self.steps.append(_Step(proto, kind.SerializeToString(), list(proto.input), outputs, picks))
             self.reached.update(outputs)
 
     def at(self, n: int) -> bool:
         """Returns false if the model has no answer at a length. Like nodes of different layers are converted once."""
-        scope, known = self._resized(self.longest, n), dict[Hashable, list[Any]]()
+        scope, known = self._resized(self.longest, n), dict[Hashable, tuple[list[Any], list[Tensor]]]()
         self.converter.plain.nodes.clear()
         for step in self.steps:
             given = [scope[name] for name in step.inputs]
@@ -120,10 +145,10 @@ class _Sweep:
             key = step.kind, *((_key(x, is_folded), dtype) for x, dtype in given)
             if key not in known:
                 try:
-                    known[key] = self.converter.node(self._node(step.proto, scope), scope)
+                    known[key] = self._results(step.proto, scope)
                 except (Unsupported, Stopped, ValueError, IndexError):
                     return False
-            for name, result in zip(step.outputs, known[key], strict=False):
+            for name, result in zip(step.outputs, known[key][0], strict=False):
                 if type(result[0]) is not type(self.longest[name][0]):  # It is empty.
                     return False
                 scope[name] = result
@@ -131,11 +156,12 @@ class _Sweep:
                     self._check_shape(step, name, n, result[0])
             if not is_folded:
                 self._check_constants(step, n, scope)
+                self._check_picks(step, n, known[key][1])
         return True
 
     def _require(self, holds: Any, step: _Step, n: int) -> None:
         if not holds:
-            raise Unsupported(f"{name_of(step.proto)} does something else at the length {n} than at {self.greatest}. {_ADVICE}")
+            raise Unsupported(f"{name_of(step.proto)} does something else at the length {n} than at {self.greatest}. {ADVICE}")
 
     def _follows(self, step: _Step, what: Hashable, n: int, holds: Sequence[bool]) -> int:
         """Holds a thing to one of several rules at all lengths, and returns which."""
@@ -153,7 +179,7 @@ class _Sweep:
     def _check_constants(self, step: _Step, n: int, scope: Scope) -> None:
         op = step.proto.op_type
         if op in _MEANS and len({each[step.inputs[0]][0].size // each[step.outputs[0]][0].size for each in (scope, self.longest)}) > 1:
-            self.counting.add(name_of(step.proto))
+            self.findings.counting.add(name_of(step.proto))
         for i, name in enumerate(step.inputs):
             if name in self.reached and isinstance(x := scope[name][0], np.ndarray) and (op, i) not in _SHAPES:
                 longest = self.longest[name][0]
@@ -161,7 +187,20 @@ class _Sweep:
                 is_place = op in ("Gather", "Slice") and i == 1
                 moves = self._is_from_the_end(step, n, scope) if is_place else bool((x == n).all() and (longest == self.greatest).all())
                 if self._follows(step, i, n, [_is_corner(x, longest), moves]) and not is_place:
-                    self.counting.add(name_of(step.proto))
+                    self.findings.counting.add(name_of(step.proto))
+
+    def _check_picks(self, step: _Step, n: int, picks: list[Tensor]) -> None:
+        if [t.op for t in picks] != [t.op for t in step.picks]:  # Of a single position, nothing is taken.
+            return
+        for i, pair in enumerate(zip(picks, step.picks, strict=True)):
+            own, longest = (len(np.asarray(t.args[1])) if t.op == "Embed" else t.source.shape[t.attributes["axis"]] for t in pair)
+            if own != longest and pair[0].op == "Embed":
+                self._require((own, longest) == (n, self.greatest), step, n)
+                self.findings.tables.add((name_of(step.proto), longest))
+            elif own != longest:
+                place, last = (int(t.attributes["indices"][0]) for t in pair)
+                rule = self._follows(step, ("pick", i), n, [place == last, place - own == last - longest])
+                self.findings.from_the_end[name_of(step.proto), last] = rule == 1
 
     def _is_from_the_end(self, step: _Step, n: int, scope: Scope) -> bool:
         """Whether a Gather or a Slice has one place, which keeps its distance from the end of an axis of positions."""
@@ -171,8 +210,8 @@ class _Sweep:
         return bool(place.size == 1 and node.x.shape[axis[0]] == n and place - n == longest - self.greatest)
 
 
-def check(model: onnx.ModelProto, inputs: Scope, axes: Mapping[str, int], lengths: Sequence[int]) -> set[str]:
-    """Returns the nodes that take the length as a number, as a mean does. axes are those of the inputs' positions.
+def check(model: onnx.ModelProto, inputs: Scope, axes: Mapping[str, int], lengths: Sequence[int]) -> Findings:
+    """Raises Unsupported if the model does something else at some length. axes are those of the inputs' positions.
 
     The lengths must have those at which the model was converted. A model may have no answer below some length, as if it picks the second token."""
     sweep, refused = _Sweep(model, inputs, axes, max(lengths)), None
@@ -180,5 +219,5 @@ def check(model: onnx.ModelProto, inputs: Scope, axes: Mapping[str, int], length
         if not sweep.at(n):
             refused = n
         elif refused:
-            raise Unsupported(f"it takes the length {n}, and not {refused}. {_ADVICE}")
-    return sweep.counting
+            raise Unsupported(f"it takes the length {n}, and not {refused}. {ADVICE}")
+    return sweep.findings

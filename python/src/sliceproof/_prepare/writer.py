@@ -14,7 +14,7 @@ import onnxruntime  # type: ignore[import-untyped]
 from onnx import TensorProto, helper, numpy_helper
 
 from . import large
-from .graph import CARD_FUNCTIONS, COMPARISONS, Array, Tensor, Value, ancestors, is_wide
+from .graph import CARD_FUNCTIONS, COMPARISONS, Array, Tensor, Unsupported, Value, ancestors, is_wide
 
 ML = "ai.onnx.ml"
 WATCH = "sliceproof.watch"
@@ -35,6 +35,18 @@ def session(model: onnx.ModelProto | Path, threads: int = 0) -> Any:
     options.log_severity_level, options.intra_op_num_threads = 4, threads or cores or 1
     options.add_session_config_entry("session.intra_op.allow_spinning", "0")
     return onnxruntime.InferenceSession(model if isinstance(model, Path) else model.SerializeToString(), options, providers=["CPUExecutionProvider"])
+
+
+def session_with(model: onnx.ModelProto, more: Sequence[str] = ()) -> Any:
+    """Loads a model, with some more of its values as outputs."""
+    outputs = [value.name for value in model.graph.output]
+    model.graph.output.extend(onnx.ValueInfoProto(name=name) for name in dict.fromkeys(more) if name not in outputs)
+    try:
+        return session(model)
+    except Exception as error:  # ONNX Runtime's errors have no other class in common.
+        raise Unsupported(f"ONNX Runtime can't load it: {str(error).strip():.300}") from None
+    finally:
+        del model.graph.output[len(outputs) :]
 
 
 def integers(*values: int) -> Array:

@@ -1,11 +1,11 @@
 """Preparing a transformer in norm-scaled rows (docs/guides/pretrained.md).
 
 rules.py has a rule for each operator of the plain graph, and the other modules are the values that those work on. The samples
-choose only the inputs' ranges, and test the result against the original.
+choose only the features' ranges and the jumps' margins, and test the result against the original.
 """
 
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -20,13 +20,12 @@ from ..convert import Plain, convert
 from ..graph import Array, Tensor, Unsupported
 from ..report import Report
 from . import codes, outputs, picks, rules
+from .features import Features
 from .program import Node, Program
-from .reals import Integers, Real
 from .texts import NoTransformer, Texts
 
 _LEAST_CLASS = 16
 _MAX_SMALL_INPUT = 255
-_HEADROOM = 4  # times the greatest sample of a feature: its range
 
 __all__ = ["NoTransformer", "Texts", "has_attention", "prepare"]
 
@@ -44,21 +43,23 @@ def prepare(
 ) -> Report:
     model = large.inlined(model)
     say("scaling the weights")
-    path = save(_scaled(model, texts))
+    scaled, has_margins = _scaled(model, texts, save)
+    path = save(scaled)
     say("comparing with the original")
-    report = texts.compare(model, path, tolerance)
+    report = texts.compare(model, path, tolerance, has_margins)
     say("writing the exact form")
     exported.make_exact(path)
     return report
 
 
-def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
+def _scaled(model: onnx.ModelProto, texts: Texts, save: Callable[[onnx.ModelProto], Path]) -> tuple[onnx.ModelProto, bool]:
+    """Also says whether the file marks the results beside some jump."""
     p = Program(texts.length, texts.varies)
     tensors = {name: Tensor("Input", [], (1, p.tokens if name in texts.tokens else len(row)), name=name) for name, row in texts.requests[0].items()}
     for name, t in tensors.items():
         t.integer = name in texts.tokens or texts.types[name].kind != "f"
     typed = {name: (t, texts.types[name]) for name, t in tensors.items()}
-    plain = convert(model, dict(typed))
+    plain = convert(model, scope := dict(typed))
     everything = g.ancestors([*plain.results, *plain.required])
     if not texts.varies and not any(t.op == "Softmax" and t.shape[-2:] == (p.tokens, p.tokens) for t in everything):
         raise NoTransformer("it has no attention among its tokens")
@@ -66,39 +67,47 @@ def _scaled(model: onnx.ModelProto, texts: Texts) -> onnx.ModelProto:
         raise Unsupported("it has a class or a jump, near which only a calibrated model marks its results")
     if plain.liberties:
         raise NoTransformer(plain.liberties[0])
-    counting = sweep.check(model, typed, dict.fromkeys(texts.tokens, 1), range(1, p.tokens + 1)) if texts.is_open else None
-    lowering = rules.Lowering(p, {t: _read(p, t, texts, everything) for t in tensors.values()}, counting)
-    declared = []
-    for value, t, dtype in zip(model.graph.output, plain.results, plain.types, strict=True):
-        y, exponent, then = outputs.output(lowering, t)
-        if dtype != (np.int64 if then == "ArgMax" else np.float32):
-            raise Unsupported(f"its output {value.name!r} is {dtype}, and neither float32 nor an ArgMax")
-        p.write(value.name, _guarded(lowering, plain, y), exponent, then)
-        dims: list[Any] = ["batch", *t.shape[1:]] if t.shape[:1] == (1,) else list(t.shape or (1,))
-        declared.append(helper.make_tensor_value_info(value.name, helper.np_dtype_to_tensor_dtype(dtype), dims))
+    swept = sweep.check(model, typed, dict.fromkeys(texts.tokens, 1), range(1, p.tokens + 1)) if texts.is_open else None
+    samples = {t: [request[name] for request in texts.requests] for name, t in tensors.items()}
+    exact = {t: _read(p, t, name in texts.tokens, samples[t], everything) for name, t in tensors.items() if name in texts.tokens or t.integer and t.size == 1}
+    features = Features(p, {t: np.stack(rows) for t, rows in samples.items() if t not in exact}, everything)
+    lowering = rules.Lowering(p, exact, features, {x: name for name, (x, _) in scope.items() if isinstance(x, Tensor)}, swept)
     batch, inputs = "batch" if all(t.shape[:1] == (1,) for t in plain.results) else 1, []
     for name, t in tensors.items():
-        dims = [batch, "length" if texts.varies and name in texts.tokens else t.size]
+        dims: list[Any] = [batch, "length" if texts.varies and name in texts.tokens else t.size]
         inputs.append(helper.make_tensor_value_info(name, helper.np_dtype_to_tensor_dtype(texts.types[name]), dims))
-    scaled = p.model(picks.moved_back(p, p.needed()), inputs, declared)
-    if texts.varies:
-        helper.set_model_props(scaled, {"sliceproof.lengths": json.dumps([n for n in lines.classes(p.tokens) if n >= min(_LEAST_CLASS, p.tokens)])})
-    return scaled
+
+    def ending_in(ends: Mapping[str, tuple[Node, int, str]], declared: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
+        scaled = p.model(picks.moved_back(p, p.needed(ends)), inputs, declared)
+        if texts.varies:
+            helper.set_model_props(scaled, {lines.KEY: json.dumps([n for n in lines.classes(p.tokens) if n >= min(_LEAST_CLASS, p.tokens)])})
+        return scaled
+
+    def measure(values: Mapping[str, tuple[Node, int]]) -> dict[str, tuple[Array, Array]]:
+        ends = {f"measured/{name}": (y, exponent, "") for name, (y, exponent) in values.items()}
+        declared = [helper.make_tensor_value_info(name, TensorProto.FLOAT, [batch, y.shape[0]]) for name, (y, _, _) in ends.items()]
+        return texts.measure(model, save(ending_in(ends, declared)), dict(zip(values, ends, strict=True)))
+
+    ends, declared = {}, []
+    for value, t, dtype in zip(model.graph.output, plain.results, plain.types, strict=True):
+        ends[value.name] = outputs.output(lowering, t)
+        if dtype != (np.int64 if ends[value.name][2] == "ArgMax" else np.float32):
+            raise Unsupported(f"its output {value.name!r} is {dtype}, and neither float32 nor an ArgMax")
+        dims = ["batch", *t.shape[1:]] if t.shape[:1] == (1,) else list(t.shape or (1,))
+        declared.append(helper.make_tensor_value_info(value.name, helper.np_dtype_to_tensor_dtype(dtype), dims))
+    refusals, beside_jumps = _refusals(lowering, plain), lowering.margins.marks(measure)
+    # A result has one mark, so any output can carry all its causes.
+    y, exponent, then = ends[name := declared[0].name]
+    for fault in [*lowering.faults, *refusals, *beside_jumps]:
+        y = codes.marked(p, y, fault)
+    return ending_in(ends | {name: (y, exponent, then)}, declared), any(fault.values.any() for fault in beside_jumps)
 
 
-def _read(p: Program, x: Tensor, texts: Texts, tensors: Sequence[Tensor]) -> codes.Coded | Real:
-    """Tokens and a single integer are exact. Other features get 16 bits, and these alone are calibrated."""
-    name = x.attributes["name"]
-    samples = [request[name] for request in texts.requests]
-    if name in texts.tokens or x.integer and x.size == 1:
-        greatest = _greatest(x, tensors, samples)
-        return codes.of_node(p.node("Read", [Node(name, (x.size,), 0, greatest)], (x.size,), 0, greatest, max=greatest), (1,) if name in texts.tokens else ())
-    if not np.isfinite(samples).all():
-        raise Unsupported(f"its input {name!r} has missing values")
-    exponents = np.ceil(np.log2(np.maximum(np.abs(samples).max(0), 2.0**-20) * _HEADROOM / 2**15))
-    read = Node(p.emit("Quantize", [name], exponents=[int(e) for e in exponents])[0], (x.size,), 0, 2**16 - 1)
-    centered = p.sum("az", 2**15, (1, (read, "a")), (-(2**15),))
-    return Real.of(Integers(centered, 2**15 * x.size**0.5), x.shape, None).times(2.0**exponents)
+def _read(p: Program, x: Tensor, is_tokens: bool, samples: Sequence[Array], tensors: Sequence[Tensor]) -> codes.Coded:
+    """Reads tokens, or a single integer, exactly."""
+    greatest = _greatest(x, tensors, samples)
+    node = p.node("Read", [Node(x.attributes["name"], (x.size,), 0, greatest)], (x.size,), 0, greatest, max=greatest)
+    return codes.of_node(node, (1,) if is_tokens else ())
 
 
 def _greatest(x: Tensor, tensors: Sequence[Tensor], samples: Sequence[Array]) -> int:
@@ -114,11 +123,14 @@ def _greatest(x: Tensor, tensors: Sequence[Tensor], samples: Sequence[Array]) ->
     return max(greatest, 1)
 
 
-def _guarded(lowering: rules.Lowering, plain: Plain, y: Node) -> Node:
-    """Marks the requests that ONNX Runtime would refuse, or whose integers would overflow their type there."""
+def _refusals(lowering: rules.Lowering, plain: Plain) -> list[codes.Coded]:
+    """Is true for the requests that the original would refuse, or whose integers would overflow their type there."""
     limits = {t: (1, 1) for t in plain.required} | {r.value: (np.iinfo(r.dtype).min, np.iinfo(r.dtype).max) for r in plain.ranges}
+    faults = []
     for t, (least, most) in limits.items():
-        if not isinstance(x := lowering.value(t), codes.Coded):
-            raise Unsupported(f"{t.origin}: it turns an activation into integers")
-        y = codes.marked(lowering.p, y, replace(x, values=1.0 * ((x.values < least) | (x.values > most))))
-    return y
+        if isinstance(x := lowering.value(t), np.ndarray) and ((least <= x) & (x <= most)).all():  # as that no activation is NaN
+            continue
+        if not isinstance(x, codes.Coded):
+            raise Unsupported(f"{t.origin}: it turns an activation into integers, or requires something of one")
+        faults.append(replace(x, values=1.0 * ((x.values < least) | (x.values > most))))
+    return faults

@@ -7,12 +7,12 @@ import numpy as np
 
 from .. import graph as g
 from ..graph import Array, Shape, Unsupported
-from . import codes, curves, sums
+from . import codes, crowds, curves, sums
 from .codes import Coded
+from .crowds import TOTAL
 from .program import AIM, NORM, Node, Program, Term
 from .reals import Dense, Integers, Part, Real, as_dense
 
-TOTAL = 23000  # of a query's weights. With more, real models would come within half of the norm at which their result overflows
 _HEAD = AIM / 2**16 * 0.99  # the norm of a head's query or key, which leaves a margin for the importer's bound
 _STEP = 2.0**-10  # between the scores that get different weights
 _LEAST_REACH = 256  # of scores. With a finer unit, the distances that weigh anything would take too much of the field
@@ -165,7 +165,8 @@ def weigh(p: Program, scores: Node, hidden: Node, unit: float, shape: Shape) -> 
     if step > 1 / 64:
         raise Unsupported("its attention's scores could be too far apart")
     powers = p.constant(TOTAL * np.exp(-step * np.arange(math.ceil(math.log(2 * TOTAL) / step) + 2)))
-    return Weights(shape, p.node("Softmax", [scores, hidden, powers], scores.shape, 0, TOTAL, log=log), TOTAL * math.exp(-step / 2))
+    node = p.node("Softmax", [scores, hidden, powers], scores.shape, 0, TOTAL, log=log)
+    return Weights(shape, crowds.marked_if_short(p, node), TOTAL * math.exp(-step / 2))
 
 
 def softmax(p: Program, x: Scores) -> Weights:
@@ -224,9 +225,12 @@ def of_tokens(p: Program, x: Real, seen: Coded | None) -> Weights:
     by = 1 << 13
     scores = p.sum("Kz", wide.size // by + 1, (1, (p.divide(wide, by), "zK")))
     if seen is None:
-        return weigh(p, scores, p.sum("Kz", (0, 0), (0, (p.constant([0]), "z"))), unit * by, x.shape)
-    hidden = p.sum("Kz", (0, 1), (1,), (-1, (codes.whole(p, seen), "K")))
-    return weigh(p, scores, codes.marked(p, hidden, codes.total(p, seen, seen.axes[0]).map(lambda count: count == 0)), unit * by, x.shape)
+        hidden = p.sum("Kz", (0, 0), (0, (p.constant([0]), "z")))
+    else:
+        hidden = p.sum("Kz", (0, 1), (1,), (-1, (codes.whole(p, seen), "K")))
+        hidden = codes.marked(p, hidden, codes.total(p, seen, seen.axes[0]).map(lambda count: count == 0))
+    weights = weigh(p, scores, hidden, unit * by, x.shape)
+    return replace(weights, node=crowds.marked_if_skewed(p, weights.node, scores, unit * by, seen))
 
 
 def _distinct(p: Program, heads: _Heads) -> _Heads:

@@ -156,15 +156,24 @@ def first_greatest(p: Program, x: Coded) -> Coded:
     return greatest(p, bids).map(lambda bid: p.tokens - 1 - bid)
 
 
+def from_start(p: Program, place: Coded) -> Coded:
+    """Counts a negative place from the request's end. One that is before its start stays negative."""
+    return add(p, place, multiply(p, place.map(lambda v: v < 0), length(p))) if place.values.min() < 0 else place
+
+
 def one_hot(p: Program, place: Coded | int, axis: int) -> Coded:
     """Is 1 at one token. A negative place counts from the request's end, and one that it lacks gives zeros."""
     if isinstance(place, int) and (place >= 0 or not p.varies):
         return of_node(p.constant(np.arange(p.tokens) == place % p.tokens), (axis,))
-    if isinstance(place, int):
-        place = length(p).map(lambda n: n + place)
-    elif place.values.min() < 0:
-        place = add(p, place, multiply(p, place.map(lambda v: v < 0), length(p)))
+    place = length(p).map(lambda n: n + place) if isinstance(place, int) else from_start(p, place)
     return add(p, places(p, axis), place.map(np.negative)).map(lambda gap: gap == 0)
+
+
+def marked_if_lacking(p: Program, x: Node, place: Coded | int) -> Node:
+    """Returns x, whose use now marks the result of a request that has no token at a place."""
+    if isinstance(place, int) and place in (0, -1):
+        return x
+    return marked(p, x, total(p, one_hot(p, place, 0), 0).map(lambda count: count == 0))
 
 
 def marked(p: Program, x: Node, is_wrong: Coded) -> Node:

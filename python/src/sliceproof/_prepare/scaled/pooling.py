@@ -7,8 +7,9 @@ import numpy as np
 
 from ..graph import Array, Shape, Unsupported
 from . import codes, sums
-from .attention import TOTAL, Weights
+from .attention import Weights
 from .codes import Coded
+from .crowds import TOTAL
 from .program import NORM, WIDE, Node, Program
 from .reals import Integers, Part, Real, fitted, summed
 
@@ -65,8 +66,7 @@ def picked(p: Program, x: Real, place: Coded | int) -> Real:
     weights = p.node("Softmax", [hidden, hidden, p.constant([1, 0])], hidden.shape, 0, 1, log=0)
     node, _ = _weighted_sum(p, x, weights, "Kz", 1)
     p.picks[node.name] = weights.name
-    if not isinstance(place, int) or place not in (0, -1):
-        node = codes.marked(p, node, codes.total(p, one_hot, 0).map(lambda count: count == 0))
+    node = codes.marked_if_lacking(p, node, place)
     source = x.parts[0].source
     assert isinstance(source, Integers)
     return _without_tokens(x, replace(source, node=node))

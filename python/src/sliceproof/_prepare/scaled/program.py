@@ -1,7 +1,7 @@
 """Writing the integer program. internal/ml/importer/scaled says what each operator computes, and proves every range again."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -141,12 +141,11 @@ class Program:
         """Returns x, whose use now marks the result if ones has a 1."""
         return self.node("Mark", [x, ones], x.shape, x.lo, x.hi)
 
-    def write(self, name: str, x: Node, exponent: int, then: str) -> None:
-        self.steps.append(Step("Write", [x.name], [name], {"exponent": exponent, "then": then}))
-
-    def needed(self) -> list[Step]:
+    def needed(self, outputs: Mapping[str, tuple[Node, int, str]]) -> list[Step]:
+        """Lists the steps of some outputs. Each has its integers, the exponent of their unit, and what the card does last."""
         names, steps = set[str](), []
-        for step in reversed(self.steps):
+        writes = [Step("Write", [x.name], [name], {"exponent": exponent, "then": then}) for name, (x, exponent, then) in outputs.items()]
+        for step in reversed(self.steps + writes):
             if step.op == "Write" or names.intersection(step.outputs):
                 names.update(step.inputs)
                 steps.append(step)

@@ -134,7 +134,7 @@ def fitted(p: Program, x: Integers, most_up: int = 30) -> Integers:
     if x.is_fitted:
         return x
     # A fit only scales down, so small values are first scaled up as far as is safe.
-    up = 0 if x.exponent else max(0, min(most_up, math.floor(math.log2(min(WIDE / x.node.size, WIDE / 2 / x.size)))))
+    up = 0 if x.exponent else max(0, min(most_up, math.floor(math.log2(min(WIDE / max(x.node.size, 1), WIDE / 2 / x.size)))))
     m, e = p.fit(p.sum(x.node.letters, x.node.size << up, (1 << up, (x.node, x.node.letters))) if up else x.node)
     exponent = codes.of_tokens(e).map(lambda e: np.minimum(e, MAX_SHIFT) + 1 - up)
     least = exponent.values[0] + (x.exponent.values.max() if x.exponent else 0)

@@ -161,7 +161,7 @@ def _add_up(p: Program, x: Real, pieces: list[_Piece], is_fixed: bool, keeps_res
     shifts = [own.get(id(piece), np.zeros(1)) + piece.shift for piece in pieces]
     # No token is to overflow its fit. A sum with a fixed unit is never fitted, and may fill the whole range.
     share = rests.SHARE if keeps_rest else 0.95
-    extra = math.floor(math.log2(share * WIDE / sum((piece.node.size if is_fixed else piece.norm) * 2.0**piece.room for piece in pieces)))
+    extra = math.floor(math.log2(share * WIDE / sum(max(piece.node.size if is_fixed else piece.norm, 1) * 2.0**piece.room for piece in pieces)))
     rooms = [piece.room + (extra if is_fixed else min(extra, 0)) for piece in pieces]
     unit = np.max(np.broadcast_arrays(*(shift - room for shift, room in zip(shifts, rooms, strict=True))), 0)
     unit = unit.max(keepdims=True) if is_fixed else unit

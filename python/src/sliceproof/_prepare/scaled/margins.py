@@ -1,0 +1,122 @@
+"""Marking the results that an activation's error could decide: those beside a jump, on a steep slope, or at a near tie of classes.
+
+No precision gets such a step right for every request. So each has a margin, which is twice the greatest error of its operand in some requests.
+That error is measured with a file that ends in the operands.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from .. import graph as g
+from ..graph import Array, Tensor, Unsupported
+from . import codes, curves, sums
+from .curves import Function, Gauge
+from .program import Node, Program, middles
+from .reals import Real
+
+_ABRUPT = 4  # times the steps beside it. A function that is put together from pieces may have no jump where they meet
+_LEAST_JUMP, _MOST_CHANGE = 0.01, 0.1  # of a function's spread: a jump that counts, and what a slope may change within the margin
+_LEAST_TOKEN_JUMP = 1e-3  # of a function's greatest value
+_COARSE = 1 << 13  # divides the scores of classes, so that the proof can take their maximum
+_MAX_EXPONENT = 88  # The card's Exp takes no greater operand.
+
+# Returns, for each of some values of the original, its samples there and in the new file.
+Measure = Callable[[Mapping[str, tuple[Node, int]]], Mapping[str, tuple[Array, Array]]]
+
+
+def is_rough(t: Tensor) -> bool:
+    """Whether a node may jump, or have a slope with no bound."""
+    last = t.args[-1]
+    is_root = t.op == "Pow" and (isinstance(last, Tensor) or bool((last < 1).any()))
+    return t.op in g.JUMPS | {"AtMost", "Quotient", "Log", "Sqrt", "Tan"} or is_root or t.op == "Div" and isinstance(last, Tensor)
+
+
+def _steps(y: Function, table: curves.Table) -> tuple[Array, Array]:
+    """Returns how far a function changes from each run of its arguments to the next, and how far it jumps there."""
+    steps = np.abs(np.diff(table.values))
+    jumps = np.where(steps > _ABRUPT * np.maximum(np.roll(steps, 2), np.roll(steps, -2)), steps, 0)
+    for gap in y.gaps:  # The values of an Equal's runs don't show it.
+        with np.errstate(all="ignore"):
+            jumps[np.diff(np.sign(gap(table.arguments))) != 0] = np.inf
+    return steps, jumps
+
+
+def _any(p: Program, ones: Node, least: int = 1) -> codes.Coded:
+    """Is 1 if so many of a pooled value's channels are."""
+    return codes.of_node(p.sum("z", (0, ones.shape[0]), (1, (ones, "oz"))), ()).map(lambda count: count >= least)
+
+
+@dataclass
+class _Watched:
+    gauge: Gauge
+    x: Real  # the value that the gauge names
+    mark: Callable[[float, Array], codes.Coded]  # takes the margin and the samples of the operand
+
+
+class Margins:
+    def __init__(self, p: Program, real: Callable[[Tensor], Real]) -> None:
+        self._p, self._real = p, real
+        self._watched: list[_Watched] = []
+
+    def _watch(self, gauge: Gauge | None, mark: Callable[[float, Array], codes.Coded]) -> None:
+        if gauge is None:
+            raise Unsupported("it has a jump or a steep slope, and the error of its operand can't be measured")
+        self._watched.append(_Watched(gauge, self._real(gauge.tensor), mark))
+
+    def function(self, y: Function) -> None:
+        if not y.is_rough:
+            return
+        table = curves.Table.of(self._p, y)
+        steps, jumps = _steps(y, table)
+        if y.base.token is not None:
+            if jumps.max() > _LEAST_TOKEN_JUMP * np.abs(table.values).max():
+                raise Unsupported("it compares or rounds an activation of each token, and in most requests rounding would decide one of those")
+            return
+
+        def mark(margin: float, samples: Array) -> codes.Coded:
+            spread = float(np.interp(samples, table.arguments, table.values).std())
+            counted = np.where(jumps > _LEAST_JUMP * spread, spread + 1, np.minimum(steps, spread + 1))
+            passed, at = np.cumsum(np.append(0, counted)), table.arguments
+            below, above = np.searchsorted(at, at - margin) - 1, np.searchsorted(at, at + margin, "right")
+            return _any(self._p, table.read(self._p, passed.take(above, mode="clip") - passed.take(below, mode="clip") > _MOST_CHANGE * spread))
+
+        self._watch(y.gauge, mark)
+
+    def classes(self, scores: Node, unit: float, gauge: Gauge | None) -> None:
+        """Watches for a second score near the greatest. The margin allows for the errors of both."""
+        p = self._p
+
+        def mark(margin: float, _: Array) -> codes.Coded:
+            coarse = p.divide(scores, _COARSE)
+            raised = p.sum("oz", (0, coarse.hi - coarse.lo), (1, (coarse, "oz")), (-coarse.lo,))
+            top = p.node("Max", [p.sum("zo", (0, raised.hi), (1, (raised, "oz")))], (1, 1), 0, raised.hi)
+            gaps = p.sum("oz", raised.hi, (1, (p.sum("z", (0, raised.hi), (1, (top, "za"))), "z")), (-1, (raised, "oz")))
+            digits, within = 9, margin / unit / _COARSE + 1
+            return _any(p, p.curve(gaps, 0, digits, middles(0, digits) <= within), 2)
+
+        self._watch(gauge, mark)
+
+    def marks(self, measure: Measure) -> list[codes.Coded]:
+        if not self._watched:
+            return []
+        ends = {}
+        for each in self._watched:
+            node, unit = sums.fixed(self._p, each.x, is_output=True)
+            ends[each.gauge.name] = node, round(math.log2(unit))
+        measured, marks = measure(ends), []
+        for each in self._watched:
+            theirs, ours = (each.gauge.operand(values.astype(np.float64)) for values in measured[each.gauge.name])
+            is_number = np.isfinite(theirs)
+            marks.append(each.mark(2 * float(np.abs(theirs - ours)[is_number].max(initial=0)), theirs[is_number]))
+        return marks
+
+
+def overflows(p: Program, x: Node, unit: float) -> Sequence[codes.Coded]:
+    """Marks an operand that is too great for the card's Exp."""
+    if x.hi * unit <= _MAX_EXPONENT:
+        return []
+    ones = p.curve(x, 0, 9, middles(0, 9) * unit > _MAX_EXPONENT - 1)
+    return [codes.of_node(p.sum(x.token, (0, x.shape[0]), (1, (ones, x.letters))), () if x.token == "z" else (0,)).map(lambda count: count > 0)]
