@@ -162,7 +162,7 @@ check-noise:
 HISTORIES ?= 200
 check-histories: servers kafka .venv/installed
 	SLICEPROOF_KAFKA=$(CURDIR)/.cache/kafka go test -count 1 -timeout 1h -parallel 4 ./test/relay -run Histories -histories 20
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 16 ./test/histories -seed $(SEED) -seeds $(HISTORIES) -steps 10
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -count 1 -timeout 10h -parallel 16 ./test/histories -seed $(SEED) -seeds $(HISTORIES) -steps 10 -backups 24
 
 # Runs a command of the checker in a new folder, which is kept only if it fails.
 checker = dir=$$(mktemp -d) && { SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PYTHONPATH=$(CURDIR)/python/src \

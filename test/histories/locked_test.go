@@ -102,7 +102,11 @@ func (w *world) loseEverything() {
 	if w.backUpToBucket(); w.release != "" {
 		return
 	}
-	old, b := w.Rig, w.backups[len(w.backups)-1]
+	w.comeBackFrom(w.backups[len(w.backups)-1].folder)
+}
+
+func (w *world) comeBackFrom(backup string) {
+	old := w.Rig
 	w.kill(w.Layout.Nodes...)
 	for _, node := range w.Layout.Nodes {
 		e2e.Check(w.t, os.RemoveAll(node.Data))
@@ -113,7 +117,7 @@ func (w *world) loseEverything() {
 	w.Rig = newRig()
 	w.layOut(w.toss(), flags)
 	w.note("its database is %q; %s %s", w.database, flags, keep)
-	w.persistUnless("holds something newer", "restore --accept-loss", w.dir(), w.perhapsHeld(b.folder), keep)
+	w.persistUnless("holds something newer", "restore --accept-loss", w.dir(), w.perhapsHeld(backup), keep)
 	w.start(w.load()...)
 	for _, tenant := range w.tenants {
 		if t := w.tokens[tenant]; keep == "" {
