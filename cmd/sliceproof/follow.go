@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/storage/store/connect"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
 )
@@ -70,10 +71,10 @@ func (c *backupCmd) toBucket(ctx context.Context, con *console) error {
 		return err
 	}
 	var last history.Update
-	err = c.withCluster(ctx, con, func(from history.Storage, note func(history.Update)) (err error) {
+	err = c.withCluster(ctx, con, func(from followed) (err error) {
 		last, err = history.CompleteBucket(ctx, w, from, history.Scope{AllObjects: c.Reread}, func(u history.Update) { noteProgress(con, u) })
 		if err == nil {
-			note(last)
+			from.note(last)
 		}
 		return err
 	})
@@ -115,7 +116,7 @@ func (c *backupCmd) follow(ctx context.Context, con *console) error {
 	background.Go(func() { upkeep.Run(ctx) })
 
 	var last history.Update // that was finished
-	keepUp := func(from history.Storage, note func(history.Update)) error {
+	keepUp := func(from followed) error {
 		for ctx.Err() == nil {
 			began := time.Now() // the manifest's time may be by another clock
 			u, err := history.UpdateBucket(ctx, w, from)
@@ -130,11 +131,11 @@ func (c *backupCmd) follow(ctx context.Context, con *console) error {
 				continue
 			}
 			last = u
-			note(u)
+			from.note(u)
 			con.note("The backup has %d segments, and all from before %s.", u.Head.Number, u.Manifest.Time.Format(time.RFC3339))
 			access.Remember(ctx, c.Dir) // or the next update does
 			if upkeep.After(u); !u.ChoresLeft {
-				process.Sleep(ctx, every-time.Since(began))
+				awaitRestriction(ctx, from.stores, w.Held.Tokens, began.Add(every))
 			}
 		}
 		return nil
@@ -162,18 +163,45 @@ func noteProgress(con *console, u history.Update) {
 	}
 }
 
-// withCluster gives a function the cluster's storage, and a way to tell the cluster of a finished update.
-// It reads the folder once, so the caller that repeats it hears of new stores and keys.
-func (c *backupCmd) withCluster(ctx context.Context, con *console, use func(_ history.Storage, note func(history.Update)) error) error {
+// awaitRestriction returns at some time, or as soon as the cluster has a revocation or a limit that the backup lacks. A restore would undo that.
+func awaitRestriction(ctx context.Context, stores store.Store, backedUp store.Tokens, until time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	for pause := time.Second; process.Sleep(ctx, pause); {
+		began := time.Now()
+		if tokens, err := stores.Tokens(ctx, store.Tokens{}); err == nil {
+			if later := tokens.Beyond(backedUp); len(later.Revoked)+len(later.Limits) > 0 {
+				return
+			}
+		}
+		pause = max(time.Second, 20*time.Since(began)) // since there may be many tokens
+	}
+}
+
+// A followed is the cluster that is being backed up to a bucket.
+type followed struct {
+	history.Storage
+	stores store.Store
+	// note tells the cluster of a finished update.
+	note func(history.Update)
+}
+
+// withCluster reads the folder once, so the caller that repeats it hears of new stores and keys.
+func (c *backupCmd) withCluster(ctx context.Context, con *console, use func(followed) error) error {
 	operator, err := loadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}
 	return withStorage(operator, func(storage history.Storage, credentials *rpc.Credentials) error {
-		return use(withFirstTokens{storage, c.Dir}, func(u history.Update) {
+		stores, closeStores, err := connect.Store(operator, credentials)
+		if err != nil {
+			return err
+		}
+		defer closeStores()
+		return use(followed{withFirstTokens{storage, c.Dir}, stores, func(u history.Update) {
 			if u.Losses == nil && u.Trouble == nil { // or else the alerts are to fire
 				c.note(ctx, con, operator, credentials, u.Manifest.Time)
 			}
-		})
+		}})
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/storage/store/history/locked"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -166,9 +167,26 @@ func (d *disaster) play(t *testing.T, masterKey string, newStorage func() string
 	d.Run(t, 0, nil, "fsck --dir cluster")
 }
 
-func (d *disaster) follow(t *testing.T) (stop func()) {
+// The next update is not due for a quarter of an hour.
+func TestAFollowerBacksARevocationUpAtOnce(t *testing.T) {
+	t.Parallel()
+	d := &disaster{encrypted: startEmpty(t, "builtin"), locked: e2e.Must(e2e.StartBucket(t).CreateLocked(t.Context()))}
+	defer d.followEvery(t, "15m")()
+	updates := func() int { return strings.Count(string(d.Read("follower.log")), "The backup has") }
+	e2e.Eventually(t, func() bool { return updates() > 0 })
+	d.Run(t, 0, nil, "tenant revoke insurer-01 --dir cluster")
+	e2e.Eventually(t, func() bool {
+		backup := e2e.Must(locked.Open(t.Context(), d.locked.URL, time.Time{}))
+		return len(e2e.Must(backup.Contents(false)).Tokens.Revoked) > 0
+	})
+	d.Run(t, 0, nil, "fsck", d.locked.URL)
+}
+
+func (d *disaster) follow(t *testing.T) (stop func()) { return d.followEvery(t, "1s") }
+
+func (d *disaster) followEvery(t *testing.T, pause string) (stop func()) {
 	said := e2e.Must(os.Create(d.Path("follower.log")))
-	follower := d.Command(t.Context(), "backup --dir cluster --follow --every 1s --lock 1h --out", d.locked.URL)
+	follower := d.Command(t.Context(), "backup --dir cluster --follow --lock 1h --every", pause, "--out", d.locked.URL)
 	follower.Stderr, follower.SysProcAttr = said, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	e2e.Check(t, follower.Start())
 	stop = sync.OnceFunc(func() {
