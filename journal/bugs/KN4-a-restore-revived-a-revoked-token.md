@@ -11,6 +11,8 @@ The docs admitted this, and an independent test of the known bugs showed it.
 The built-in stores have no bucket. So a command that takes access away through a gateway also copies all the restrictions into its user's configuration folder, which a restore and a go-on read.
 We considered having a restore end every token, but the tenants would then be shut out just when they need their results.
 
+A follower of a locked backup also looks at the restrictions each second, and updates the backup as soon as one is new (`TestAFollowerBacksARevocationUpAtOnce`). That leaves a few seconds, where it left thirty or `--every`.
+
 **Still open** if that copy is lost too, with every store's, gateway's and scheduler's disk, before the next backup. A change by plain HTTP, or by a model's owner, has no such copy. Nothing then records the revocation, so no fix exists, and `restore` lists the tokens that it brings back.
 
 **Tests.** `TestARestoreGivesNoAccessBack` and `TestARevocationOutlastsEveryDiskThatHadIt`, in `test/storage`. `TestARevocationOutlastsTheMachineThatMadeItToo` is expected to fail.
