@@ -60,7 +60,7 @@ func (m *Member) CompareDigests(ctx context.Context, v *voter.Voter) error {
 		if holders[*digest] < m.Peers.Majority() {
 			continue
 		}
-		if *digest != own {
+		if *digest != own && !m.standsAside(ctx, v) {
 			v.Condemn(fmt.Errorf("at entry %d this store's state is not the majority's", index))
 		}
 		return v.Damage()
@@ -80,6 +80,9 @@ func (m *Member) scrub(ctx context.Context, v *voter.Voter) {
 		}
 		// One check may be slow only because the process was paused or starved.
 		pause, before = max(shortestPause, 100*min(took, before)), took
+		if m.standsAside(ctx, v) {
+			return
+		}
 		if err := errors.Join(err, m.CompareDigests(ctx, v)); err != nil {
 			m.Log.Debug("checking the replicated state", "error", err)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 )
 
 // Committed is all that an incarnation had committed at some moment.
@@ -37,6 +38,9 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	if err := m.checkAlone(ctx); err != nil {
 		return err
 	}
+	if err := m.askToJoin(ctx, donor); err != nil {
+		return err
+	}
 	// Copy most of the archive first, so that the seed is still recent when it is installed.
 	if _, err := m.copyArchive(ctx, donor); err != nil {
 		return err
@@ -54,6 +58,9 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		return err
 	}
 	defer seed.Discard()
+	if seed.Stop != (state.Stop{}) {
+		return seed.Stop.Err()
+	}
 	committed, err := m.copyArchive(ctx, donor)
 	if err != nil {
 		return err
@@ -94,6 +101,9 @@ func (m *Member) checkAlone(ctx context.Context) error {
 // Such a store has forgotten nothing, so it needs no barrier, and may itself be part of the quorum.
 func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
 	v := m.running.Load()
+	if m.standsAside(ctx, v) {
+		return nil
+	}
 	seed, err := m.download(ctx, leader, SnapshotRequest{}, m.Disk.Download)
 	if err != nil {
 		return err

@@ -55,6 +55,7 @@ type Member struct {
 	process uint64     // random, to tell this process from another with the same keys
 	fatal   chan error // holds the reason for the store to stop
 	pact    lockedPact
+	shunned recovery.Set // the stores that have failed to start in this store's last recoveries; only Run uses it
 
 	// lifecycle is held to turn the voter on or off, and to use the fields below or the disk.
 	lifecycle sync.Mutex
@@ -73,6 +74,7 @@ type Member struct {
 	operatorCalled   atomic.Pointer[time.Time]          // when a forced recovery last called this store
 	started          atomic.Pointer[time.Time]          // when the voter last started
 	coordinating     atomic.Bool
+	outdoes          atomic.Bool           // the voters have stopped, and this store has a later state; see rollback.go
 	detail           atomic.Value          // a string: why the store is not answering
 	noLog            atomic.Value          // a string: why readLog last found no log
 	unreadable       atomic.Pointer[error] // why the log could not be read, if that may pass
@@ -109,6 +111,7 @@ func (m *Member) readLog() (recovery.Position, uint64, error) {
 		m.lose(err)
 		return last, term, nil
 	}
+	m.Peers.NoteVoted(m.Disk.Meta().Voted)
 	m.hasLog.Store(true)
 	m.noLog.Store("")
 	return last, term, err

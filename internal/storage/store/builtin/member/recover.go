@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -57,6 +58,7 @@ func (r RecoveryRequest) undoesNothing() bool { return r.Call.Incarnation == r.R
 // A RecoveryReply is empty, except for Freeze.
 type RecoveryReply struct {
 	LogReport recovery.LogReport
+	History   recovery.History
 	Record    incarnation.Record
 	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
 	Archive store.Head
@@ -91,9 +93,17 @@ func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, afte
 	return coordinate(ctx, credentials, stores, run, operator)
 }
 
+// A failedStart is the error of a store that a recovery had chosen.
+type failedStart struct {
+	error
+	store int
+}
+
+func (f failedStart) Unwrap() error { return f.error }
+
 // coordinate makes a recovery's calls, to the coordinator's own store as to any other. A store's recovery has no operator.
 func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, run recovery.Recovery, operator Operator) error {
-	frozen := make([]RecoveryReply, len(stores))
+	frozen, histories := make([]RecoveryReply, len(stores)), make([]recovery.History, len(stores))
 	for call := run.Call(); call.Verb != recovery.Done; call = run.Call() {
 		if i := slices.IndexFunc(frozen, func(r RecoveryReply) bool { return r.Unread != "" }); call.Begins && i >= 0 {
 			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
@@ -123,18 +133,34 @@ func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, r
 		}
 		reply, err := RecoveryCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
-			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
+			if err = fmt.Errorf("%s: %w", stores[call.Store].Name, err); call.Verb == recovery.Start {
+				return failedStart{err, call.Store}
+			}
+			return err
 		}
 		if call.Verb == recovery.Freeze {
-			frozen[call.Store] = *reply
+			frozen[call.Store], histories[call.Store] = *reply, reply.History
+			run.Compare(histories)
 		}
 		if err := run.Succeeded(reply.LogReport); errors.Is(err, recovery.ErrHiddenLog) {
 			return fmt.Errorf("%s %w", stores[run.Hider()].Name, err)
+		} else if err != nil && run.Dissenters() != 0 {
+			return fmt.Errorf("%w; one of them is on %s", err, namesOf(stores, run.Dissenters()))
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func namesOf(stores []cluster.Peer, some recovery.Set) string {
+	var names []string
+	for i, peer := range stores {
+		if some.Has(i) {
+			names = append(names, peer.Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // TakePart answers RecoveryCall.
@@ -198,7 +224,7 @@ func (m *Member) freeze(ctx context.Context, call recovery.Call) (reply Recovery
 	reply.LogReport.Generations, reply.LogReport.Beginning = m.Peers.Generations(), m.Disk.Carried()
 	reply.LogReport.Applied, reply.LogReport.Unused = m.Disk.Meta().Applied, m.unused.Load()
 	reply.LogReport.Remembers, reply.LogReport.Established, reply.LogReport.Intent = m.Disk.Remembers(), m.established.Load(), m.Disk.Intent()
-	reply.LogReport.SeenVoting = m.Peers.SeenVoting()
+	reply.LogReport.SeenVoting, reply.History = m.Peers.SeenVoting(), m.Disk.History()
 	return reply, err
 }
 
@@ -357,14 +383,30 @@ func (m *Member) copyBest(ctx context.Context, r RecoveryRequest) (err error) {
 	return m.Disk.Install(seed)
 }
 
-// downloadBest takes the log's tail too in an even cluster, where the best log's store may be outvoted.
+// downloadBest takes the log's tail too if the recovery says so, as in an even cluster, where the best log's store may be outvoted.
+// If this store can't reach that one, another store of the recovery passes the copy on.
 func (m *Member) downloadBest(ctx context.Context, r RecoveryRequest) (*voter.Seed, error) {
 	request, load := SnapshotRequest{Nonce: r.BestNonce}, m.Disk.Download
-	if recovery.Even(m.Peers.Count) {
+	if r.Call.BestLog != (recovery.Position{}) {
 		request.Tail = true
 		load = func(snapshot io.Reader) (*voter.Seed, error) {
 			return m.Disk.DownloadLog(snapshot, r.Call.BestLog, r.Call.Term)
 		}
 	}
-	return m.download(ctx, m.Peers.Stores()[r.Call.Best], request, load)
+	stores := m.Peers.Stores()
+	if m.Peers.Answers(r.Call.Best) {
+		return m.download(ctx, stores[r.Call.Best], request, load)
+	}
+	err := fmt.Errorf("%s has the best log, and does not answer this store", stores[r.Call.Best].Name)
+	request.From = &r.Call.Best
+	for i, relay := range stores {
+		if r.TookPart[i] && i != m.Peers.Self && m.Peers.Answers(i) {
+			seed, failure := m.download(ctx, relay, request, load)
+			if failure == nil {
+				return seed, nil
+			}
+			err = errors.Join(err, failure)
+		}
+	}
+	return nil, err
 }

@@ -76,7 +76,11 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	if err := m.raiseKeyring(ctx, v); err != nil {
 		return err
 	}
-	_, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
+	barrier := &state.Barrier{}
+	if self := m.Peers.Self; v.Machine().Meta().OnlyOurs() {
+		barrier.Run, barrier.Voted[self] = uint64(freshNonce()), m.Peers.Generations()[self]
+	}
+	_, err := v.Propose(ctx, state.Command{Barrier: barrier})
 	return err
 }
 

@@ -33,6 +33,8 @@ type SnapshotRequest struct {
 	// Nonce asks a store that a recovery has frozen under it. Tail then asks for the log's unapplied entries too.
 	Nonce recovery.Nonce
 	Tail  bool `cbor:",omitempty"`
+	// From asks a store to pass the request on to another, which the caller can't reach.
+	From *int `cbor:",omitempty"`
 }
 
 // RequestSnapshot returns a donor's state, which checks itself, and the stamp of its incarnation.
@@ -80,6 +82,8 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	out := &snapshotWriter{w: w}
 	switch err = errors.Join(err, codec.Unmarshal(body, &request)); {
 	case err != nil:
+	case request.From != nil:
+		err = m.relay(r.Context(), out, request)
 	case request.Nonce != 0:
 		err = m.writeFrozen(out, request)
 	case request.Barrier && rpc.Caller(r).Role == cluster.Store && request.Generations != m.Peers.Generations():
@@ -92,6 +96,20 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	if err != nil && !out.begun { // otherwise the reader finds the snapshot cut short
 		rpc.Refuse(w, err)
 	}
+}
+
+func (m *Member) relay(ctx context.Context, out io.Writer, request SnapshotRequest) error {
+	from := *request.From
+	if request.From = nil; from < 0 || from >= m.Peers.Count || !m.Peers.Answers(from) {
+		return errors.New("this store can't reach that one either")
+	}
+	body, _, err := RequestSnapshot(ctx, m.Peers, m.Peers.Stores()[from], request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(out, body)
+	return err
 }
 
 func (m *Member) writeFrozen(out *snapshotWriter, request SnapshotRequest) error {

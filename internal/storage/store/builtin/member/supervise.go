@@ -93,6 +93,8 @@ func (m *Member) Run(ctx context.Context) error {
 			m.explain(ctx, "waiting", fault)
 		case action != recovery.Coordinate && offButIntact && recovery.Returned(m.Peers.Self, m.Pact().Out(), reports):
 			m.explain(ctx, "resuming", m.resume())
+		case action == recovery.Join && silent == 0 && !slices.ContainsFunc(reports, coordinating) && m.outdoes.Swap(false):
+			m.explain(ctx, "coordinating", m.holdRecovery(ctx, recovery.OfAll(m.Peers.Count, incarnationValue())))
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Coordinate:
@@ -129,7 +131,15 @@ func (m *Member) holdRecovery(ctx context.Context, run recovery.Recovery) error 
 	m.Log.Info("no quorum: coordinating a recovery")
 	m.coordinating.Store(true)
 	defer m.coordinating.Store(false)
-	return coordinate(ctx, m.Peers, stores, run, nil)
+	err := coordinate(ctx, m.Peers, stores, run.Shunning(m.shunned), nil)
+	if failed, ok := errors.AsType[failedStart](err); !ok {
+		m.shunned = 0
+	} else if m.shunned.Has(failed.store) { // so every other choice has failed too, and those get another turn
+		m.shunned = 1 << failed.store
+	} else {
+		m.shunned |= 1 << failed.store
+	}
+	return err
 }
 
 // inForcedRecovery reports whether `store go-on` may still be making its calls. The command can't say when it has been killed.

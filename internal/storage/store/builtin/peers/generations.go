@@ -97,3 +97,10 @@ func (c untilReplaced) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// NoteVoted adds to SeenVoting what this store's state has recorded, which outlasts a restart.
+func (s *Set) NoteVoted(voted recovery.Generations) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seenVoting = s.seenVoting.With(voted)
+}

@@ -254,12 +254,18 @@ func (s *Set) Reports() []*recovery.Report {
 	return s.reports
 }
 
+// Answers reports whether a store answered the last survey, or there has been none.
+func (s *Set) Answers(store int) bool {
+	reports := s.Reports()
+	return reports == nil || reports[store] != nil
+}
+
 // Answering lists the other stores that answered the last survey. turn rotates the list, to spread the load.
 func (s *Set) Answering(turn int) (answering []cluster.Peer) {
-	reports, stores := s.Reports(), s.Stores()
+	stores := s.Stores()
 	for step := range stores {
 		i := (turn + step) % s.Count
-		if i != s.Self && (reports == nil || reports[i] != nil) {
+		if i != s.Self && s.Answers(i) {
 			answering = append(answering, stores[i])
 		}
 	}

@@ -85,7 +85,7 @@ type Memory struct {
 	term uint64
 }
 
-// Remember is for a voter that has stopped with no fault.
+// Remember is for a voter that has stopped, unless its state was found to be wrong.
 func Remember(log Position, term uint64) Memory { return Memory{log, term} }
 
 // Check compares what has been read from the disk with the memory. If the disk has gone back, the memory is lost for good.

@@ -12,7 +12,7 @@
 // An operator may override these rules, by a restore or by going on without some stores. That begins a new Incarnation, in which the logs of older
 // incarnations count as empty.
 //
-// The set of members never changes. The arguments are below, in even.go and in pact.go, and the model in world_test.go checks them. The package
+// The set of members never changes. The arguments are below, in even.go, pact.go and rollback.go, and the model in world_test.go checks them. The package
 // does no I/O and imports nothing of the project.
 package recovery
 
@@ -75,6 +75,14 @@ func (g *Gate) Open(nonce Nonce) bool {
 // still be running, so stores work together only while their Generations are equal. Otherwise a leader that had
 // missed a replacement could count the old machine in one majority, while the new machine counted in another.
 type Generations [MaxStores]int
+
+// With returns the later of two generations for each store.
+func (g Generations) With(other Generations) Generations {
+	for i := range g {
+		g[i] = max(g[i], other[i])
+	}
+	return g
+}
 
 // A Report is what a store tells whoever asks. A report may be stale by the time that it is read, so reports only guide what a store
 // tries. Safety rests on LogReports.

@@ -37,7 +37,7 @@ type LogReport struct {
 	Established bool `cbor:",omitempty"`
 	// Intent is what the store's disk says that a recovery was about to do. The answer to Confirm has the new Intent.
 	Intent Intent `cbor:",omitzero"`
-	// SeenVoting has, for each store, the latest generation that this store's process has seen vote.
+	// SeenVoting has, for each store, the latest generation that this store's process has seen vote, or that its state says has voted.
 	SeenVoting Generations `cbor:",omitzero"`
 }
 
@@ -84,6 +84,9 @@ type Call struct {
 	Through bool `cbor:",omitempty"`
 	// Begins says that the recovery is going to begin Incarnation. It is set from when that is decided.
 	Begins bool `cbor:",omitempty"`
+	// BestLog is where the best log ends. A store that must Copy takes that log up to there, applied or not.
+	// It is set only in an Even cluster, and in a recovery that has overruled a log.
+	BestLog Position `cbor:",omitzero"`
 
 	// Only an Even cluster uses the rest.
 
@@ -91,8 +94,6 @@ type Call struct {
 	Partial bool `cbor:",omitempty"`
 	// Remembers says that the store to be started has forgotten nothing.
 	Remembers bool `cbor:",omitempty"`
-	// BestLog is where the best log ends. A store that must Copy takes that log up to there, applied or not.
-	BestLog Position `cbor:",omitzero"`
 }
 
 // Intent returns what a store of an Even cluster writes down at Confirm.
@@ -118,7 +119,11 @@ type Recovery struct {
 	partial bool            // set by Partial
 	without Set             // set by InPact
 	bridge  [MaxStores]bool // set by Through
+	shunned Set             // set by Shunning
 	logs    [MaxStores]LogReport
+	gaps    [MaxStores]gap // set by Compare
+	// overruled are the stores whose logs count as empty by the rules of rollback.go, and dissenters is for Dissenters.
+	overruled, dissenters Set
 	// next is the incarnation to begin, if the recovery needs a new one. After decide, next is the incarnation in which the stores start.
 	next     Incarnation
 	longest  int // the store with the longest archive
@@ -160,6 +165,12 @@ func (r Recovery) Through(store int) Recovery {
 	return r
 }
 
+// Shunning makes a recovery start some stores only if it can't do without them, as after they have failed to start.
+func (r Recovery) Shunning(stores Set) Recovery {
+	r.shunned = stores
+	return r
+}
+
 // Forced returns the recovery of `store go-on`, by which an operator goes on without some stores, and with as little as one log. That
 // loses whatever only the absent stores knew, so the recovery begins the incarnation next. The counter is raised above every store's.
 func Forced(stores int, without []int, next Incarnation) (Recovery, error) {
@@ -190,7 +201,7 @@ func (r *Recovery) Call() Call {
 			c.Store = c.Best
 		}
 		c.Copy, c.Remembers = r.mustCopy(c.Store, c.Best), r.remembers(c.Store)
-		if Even(r.stores) {
+		if Even(r.stores) || r.overruled != 0 {
 			c.BestLog = r.logs[c.Best].Log
 		}
 	}
@@ -291,6 +302,11 @@ func (r *Recovery) decide() error {
 	default:
 		r.next = census.Newest
 	}
+	if !census.Restoring { // or else the logs are backups, which the operator has chosen
+		if err := r.overrule(); err != nil {
+			return err
+		}
+	}
 	var highest uint64
 	for _, report := range r.logs {
 		highest = max(highest, report.Term, report.Intent.Term)
@@ -385,14 +401,15 @@ func (r *Recovery) choose() error {
 	}
 	byRoom := func(i, j int) int { return rank(r.logs[i].Full) - rank(r.logs[j].Full) }
 	lost := func(i int) int { return rank(r.logs[i].Log == Position{}) }
-	ready := func(i int) int { return rank(r.remembers(i) && !r.logs[i].Full) }
+	ready := func(i int) int { return rank(r.remembers(i) && !r.logs[i].Full && !r.shunned.Has(i)) }
+	byFailure := func(i, j int) int { return rank(r.shunned.Has(i)) - rank(r.shunned.Has(j)) }
 
 	stores := r.order[:r.count]
-	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j), ready(j)-ready(i)) })
-	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), byRoom(i, j), ready(j)-ready(i)) })
+	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byFailure(i, j), byRoom(i, j), ready(j)-ready(i)) })
+	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(byFailure(i, j), lost(i)-lost(j), byRoom(i, j), ready(j)-ready(i)) })
 	empty, free := 0, 1
 	for _, i := range stores[1:] {
-		empty, free = empty+lost(i), free+ready(i)
+		empty, free = empty+lost(i)-rank(r.overruled.Has(i)), free+ready(i)
 	}
 	r.count = max(Majority(r.stores), free)
 	switch {

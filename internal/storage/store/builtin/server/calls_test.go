@@ -32,7 +32,7 @@ func TestOnlyStoresReachRaftAndProversReachNothing(t *testing.T) {
 	stores := storetest.Start(t, deploy.Plan{Provers: 1})
 	peer := stores.Config("store-1").Self()
 	internal := []string{
-		"/peer/raft", "/peer/snapshot", "/peer/round", "/peer/report", "/peer/digest", "/peer/inventory",
+		"/peer/raft", "/peer/snapshot", "/peer/round", "/peer/report", "/peer/digest", "/peer/inventory", "/peer/knock",
 		"/peer/stage", "/peer/hold", "/peer/fetch", "/peer/find", "/cluster/replaced",
 	}
 	public := []string{builtin.AcceptCall.Path, builtin.ReadCall.Path, builtin.FollowCall.Path, builtin.SegmentCall.Path, builtin.GetBlobCall.Path}

@@ -180,3 +180,21 @@ func TestSixStoresRecoverBesideAFailingDisk(t *testing.T) {
 	d.awaitRedundant()
 	d.expect("y", "second")
 }
+
+func TestAPassingErrorOfTheDiskIsNoRestart(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 6).begin()
+	d.kill(0, 3)
+	d.decide("kept", "proof")
+	mend := d.failWrites(1, 4)
+	eventually(t, "both have met the errors", func() bool {
+		ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+		defer cancel()
+		d.client.Accept(ctx, request("unsaved", d.version), d.version)
+		stores := d.client.Health(d.ctx).Stores
+		return stores[1].Phase == store.Waiting && stores[4].Phase == store.Waiting
+	})
+	mend()
+	d.expectAcceptance("after", patience)
+	d.expect("kept", "proof")
+}

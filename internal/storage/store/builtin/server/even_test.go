@@ -263,23 +263,13 @@ func TestANewSuccessorDoesNotMakeUpAMajority(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 6).begin()
 	d.decide("x", "first")
-	replace := func(i int) {
-		successor, _, err := deploy.Replace(d.ctx, d.dir, d.nodes[i].Name, "localhost", must(deploy.FreePort()))
-		check(err)
-		d.nodes[i] = *successor
-		d.edit(i, func(c *cluster.Config) { c.MetricsListen = "" })
-		d.wipe(i)
-		d.start(i)
-		gateway := d.config("gateway-1")
-		d.client = builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
-	}
 	d.kill(0, 1, 3)
-	replace(1)
+	d.replace(1)
 	d.await("the quorum has ended", func(h store.Health) bool { return !h.Ready })
 	d.awaitReason("no answer from store-1, store-4,")
 	d.start(0)
 	d.await("the successor votes", func(h store.Health) bool { return h.Stores[1].Quorum })
-	replace(3)
+	d.replace(3)
 	d.awaitRedundant()
 
 	// A successor that has voted is like any other store.
@@ -374,4 +364,46 @@ func TestSixStoresGoOnPastASegmentThatOnlyTheRegionHas(t *testing.T) {
 	d.start(1)
 	d.expectGivenUp("lost", 2)
 	d.expect("after", "another")
+}
+
+// Only the third store and the sixth reach all the others. The stores of the second zone lack the end of the best log.
+func TestSixStoresRestartBesideACutLink(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 6).wire().begin()
+	d.kill(1, 4)
+	d.expectAcceptance("first", patience)
+	d.kill(d.all()...)
+	for _, pair := range [][2]int{{0, 1}, {0, 4}, {3, 1}, {3, 4}} {
+		d.part(pair[0], pair[1])
+	}
+	d.wipe(2, 5) // so that the best log is in the first zone, and the second zone's stores are chosen
+	d.start(d.all()...)
+	d.expectAcceptance("after", patience)
+	d.expectOpen("first")
+}
+
+func TestASuccessorThatHasVotedCountsAfterAFullStop(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 4).begin()
+	d.kill(1)
+	d.replace(1)
+	d.awaitRedundant()
+	d.decide("x", "first")
+	d.kill(d.all()...)
+	d.wipe(1)
+	d.start(1, 2, 3)
+	d.expectAcceptance("after", patience)
+	d.expect("x", "first")
+}
+
+// replace starts an empty successor of a store that has been killed.
+func (d *drill) replace(i int) {
+	successor, _, err := deploy.Replace(d.ctx, d.dir, d.nodes[i].Name, "localhost", must(deploy.FreePort()))
+	check(err)
+	d.nodes[i] = *successor
+	d.edit(i, func(c *cluster.Config) { c.MetricsListen = "" })
+	d.wipe(i)
+	d.start(i)
+	gateway := d.config("gateway-1")
+	d.client = builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
@@ -52,8 +53,7 @@ func (s *server) stopped() error {
 	if notes == nil || notes.Stop == (state.Stop{}) || notes.Stop.Incarnation != s.peers.Incarnation().Incarnation {
 		return nil
 	}
-	return fmt.Errorf("%w: %s. Stop every store and put its newest disk back, or accept the loss with "+
-		"`sliceproof store go-on --accept-loss`", store.ErrWentBack, notes.Stop.Reason)
+	return notes.Stop.Err()
 }
 
 // unlessBehind lets h answer only if the stores have reached the caller's mark, and adds their own to the answer.
@@ -61,8 +61,7 @@ func (s *server) unlessBehind(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		err := s.stopped()
 		if seen, absent := builtin.ParseMark(r.Header.Get(builtin.MarkHeader)); err == nil && absent == nil {
-			var follows bool
-			if follows, err = s.checkMark(r.Context(), rpc.Caller(r).Name, seen); follows {
+			if err = s.checkMark(r.Context(), rpc.Caller(r).Name, seen); err == nil {
 				w = marking{w, s}
 				s.present.LoadOrStore(rpc.Caller(r).Name, true)
 			} else if r.URL.Path == builtin.HeadCall.Path && !errors.Is(err, store.ErrWentBack) {
@@ -87,57 +86,35 @@ func (s *server) callRoll(_ context.Context, isGuard bool) (roll builtin.Roll, _
 	return roll, nil
 }
 
-// checkMark reports whether this store's state is known to follow one that a gateway has seen. It stops the stores if a
-// quorum's state does not. A store that only lags has caught up by then, so no minority can cause that.
-func (s *server) checkMark(ctx context.Context, gateway string, seen store.Mark) (follows bool, _ error) {
+// checkMark returns nil if this store's state follows one that a gateway has seen. It stops the stores if a quorum's state does not.
+func (s *server) checkMark(ctx context.Context, gateway string, seen store.Mark) error {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (bool, error) {
-		if seen.Exceeds(s.markOf(v.Machine().Meta())) {
+	lacking, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (bool, error) {
+		if seen.Incarnation.Counter > v.Machine().Meta().Incarnation.Counter { // as at a store that was left out, which has no quorum
 			if err := v.Sync(ctx); err != nil {
 				return false, err
 			}
 		}
-		meta := v.Machine().Meta()
-		own := s.markOf(meta)
-		var have string
-		switch same, known := s.hasHead(own.Head, seen.Head); {
+		switch own := s.markOf(v.Machine().Meta()); {
+		case seen.Incarnation == own.Incarnation:
+			return s.member.StopIfLacking(ctx, v, gateway, recovery.Point{Run: seen.Run, Promises: seen.Changes})
 		case seen.Exceeds(own):
-			have = own.String()
-		case seen.Incarnation != own.Incarnation: // so an operator has decided since
-			return true, nil
-		case same || !known:
-			return same, nil
-		default:
-			have = fmt.Sprintf("another segment %d", seen.Head.Number)
+			return true, s.member.Stop(ctx, v, recovery.Point{}, fmt.Sprintf("%s had seen %v, and the stores have %v", gateway, seen, own))
 		}
-		reason := fmt.Sprintf("%s had seen %v, and the stores have %s", gateway, seen, have)
-		s.log.Error("the stores have gone back to an older state, so they stop", "reason", reason)
-		if _, err := v.Propose(ctx, state.Command{Stop: &state.Stop{Incarnation: meta.Incarnation, Reason: reason}}); err != nil {
-			return false, err
-		}
-		return false, store.ErrWentBack
+		return false, nil // an operator has decided since
 	})
-}
-
-// hasHead reports whether the log that ends at last passes through an earlier head. An archive that lags may not know.
-func (s *server) hasHead(last, earlier store.Head) (same, known bool) {
-	if earlier.Number == last.Number {
-		return earlier == last, true
+	if err == nil && lacking {
+		return store.ErrWentBack
 	}
-	found, err := s.archive.Find(earlier.Number)
-	if err != nil || found == earlier {
-		return err == nil, err == nil
-	}
-	end, err := s.archive.Find(last.Number)
-	return false, err == nil && end == last
+	return err
 }
 
 // markOf names a state by the incarnation that the state itself is in.
 func (s *server) markOf(meta state.Meta) store.Mark {
 	record := s.peers.Incarnation()
 	record.Incarnation = meta.Incarnation
-	return store.Mark{Incarnation: record.Public(), Changes: meta.Promises, Head: meta.Head}
+	return store.Mark{Incarnation: record.Public(), Run: meta.Run, Changes: meta.Promises, Head: meta.Head}
 }
 
 // marking adds the store's mark as the answer is sent, so that it covers whatever the call has changed or read.

@@ -88,6 +88,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, builtin.SpentCall, func(context.Context, builtin.None) (float64, error) { return telemetry.CoreSeconds(), nil })
 	route(mux, s, peers.ReportCall, s.member.Report)
 	route(mux, s, member.RecoveryCall, s.member.TakePart)
+	route(mux, s, member.KnockCall, s.member.Admit)
 	route(mux, s, member.RenewCall, s.member.Renew)
 	route(mux, s, member.ReleaseCall, s.member.Release)
 	route(mux, s, member.StuckCall, s.member.Stuck)

@@ -143,7 +143,13 @@ type Link struct {
 // A store may take its copy of a segment, lose its disk, and be reported redundant again, all before the
 // segment's Commit. That copy must not count towards a majority. So a proposer reads the epoch before it
 // makes copies, and a store changes the epoch before it asks what it should hold.
-type Barrier struct{}
+//
+// Every store commits one before it answers. If Meta.OnlyOurs, it also has a random Run for the promises that follow (see
+// recovery.Point), and the proposer's own generation in Voted.
+type Barrier struct {
+	Run   uint64               `cbor:",omitempty"`
+	Voted recovery.Generations `cbor:",omitzero"`
+}
 
 // Begin is an incarnation's first command. It gives up the segments after Head and the files in Lost,
 // which no store has, and the jobs that need those segments or LostPieces. It is refused if the incarnation has begun already.
@@ -184,11 +190,19 @@ func (s Seal) To(destination string) Seal {
 // Fits reports whether a state would take the seal.
 func (s Seal) Fits(m Meta) bool { return s == SealAt(m) || !m.Sealed && s.To("") == SealAt(m) }
 
-// Stop records that the stores have lost something that a gateway had seen. No later command raises Meta.Promises until
+// Stop records that the stores have lost something that a node had seen. No later command raises Meta.Promises until
 // the next Begin. It is refused in any other incarnation.
 type Stop struct {
 	Incarnation recovery.Incarnation
 	Reason      string
+	// Missed is what the node had seen, if that is of this incarnation and Meta.OnlyOurs.
+	Missed recovery.Point `cbor:",omitzero"`
+}
+
+// Err is the store.ErrWentBack of stores that have stopped.
+func (s Stop) Err() error {
+	return fmt.Errorf("%w: %s. Stop every store and put its newest disk back, or accept the loss with "+
+		"`sliceproof store go-on --accept-loss`", store.ErrWentBack, s.Reason)
 }
 
 // Encode returns the command's bytes, which begin with their version. Versions 1 and 2 are read alike, since Meta.Format now keeps

@@ -94,6 +94,7 @@ func (t *txn) applyEntry(e Entry) Result {
 	}
 	command, err := ParseCommand(e.Command)
 	t.fail(err)
+	defer t.countPromises(t.meta.Point())
 	return t.apply(command)
 }
 

@@ -60,7 +60,11 @@ type Meta struct {
 	Filed, Reach uint64 `cbor:",omitempty"`
 	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see store.Contents.Includes.
 	Promises uint64
-	Sum      uint64
+	// Run is that of the last promise, and NextRun that of the next, if it is another: see recovery.Point.
+	Run, NextRun uint64 `cbor:",omitempty"`
+	// Voted has the latest generation of each store that has voted.
+	Voted recovery.Generations `cbor:",omitzero"`
+	Sum   uint64
 	// Converted says that the keyring does: see store.Disposal.
 	Converted bool `cbor:",omitempty"`
 	// Stop is zero unless one has been applied in this incarnation.
@@ -69,6 +73,10 @@ type Meta struct {
 	Sealed bool `cbor:",omitempty"`
 	Seal   Seal `cbor:",omitzero"`
 }
+
+// OnlyOurs reports whether no earlier release can run on the state any more. Until then a command must have no field that such a release
+// would pass over, or the stores' states could come to differ.
+func (m Meta) OnlyOurs() bool { return m.Format >= store.Migrating }
 
 // A Digest stands for a whole state. It guards against damage, and not against an adversary.
 type Digest uint64
@@ -112,6 +120,7 @@ const (
 	lifeTable      table = 'w' // by a model, its store.Life
 	unlinkedTable  table = 'x' // by a model, a name and some blobs, a builtin.FileBlobs that has been replaced or dropped
 	keyringTable   table = 'y' // the store.Keyring
+	runTable       table = 'z' // by a run that has ended, its last recovery.Point
 )
 
 var firstKey, afterLastKey = []byte{'a'}, []byte{'z' + 1}

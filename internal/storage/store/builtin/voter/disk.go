@@ -36,18 +36,19 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download, Carried, Remembers, Intent, Notes, Fault and Retry.
+// at a time, except for Download, Carried, Remembers, History, Intent, Notes, Fault and Retry.
 type Disk struct {
 	dir         string
 	self, count int
 	name        string
-	incarnation uint64            // the current one's ID; a log of any other counts as empty
-	unusable    bool              // Position found the log damaged, or another store's
-	shown       recovery.Position // what Position last returned for the present files
-	known       recovery.Position // the log's end when it was last read or written
-	meta        state.Meta        // of the state that Position last found
-	memory      recovery.Memory   // of the last voter
-	remembers   atomic.Bool       // memory.Holds, for callers that hold no lock
+	incarnation uint64                           // the current one's ID; a log of any other counts as empty
+	unusable    bool                             // Position found the log damaged, or another store's
+	shown       recovery.Position                // what Position last returned for the present files
+	known       recovery.Position                // the log's end when it was last read or written
+	meta        state.Meta                       // of the state that Position last found
+	memory      recovery.Memory                  // of the last voter
+	remembers   atomic.Bool                      // memory.Holds, for callers that hold no lock
+	history     atomic.Pointer[recovery.History] // of the log that Position last found
 	intent      atomic.Pointer[recovery.Intent]
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
@@ -137,29 +138,36 @@ func (d *Disk) Exists() bool { return exists(d.dir) }
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
 // than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
-	carried := false
+	carried, history := false, recovery.History{}
 	err := classify(d.undoHalfInstall())
 	if err == nil {
-		err = d.inspect(func(c *contents) error {
+		err = d.inspect(func(c *contents) (err error) {
+			if history, err = c.view.HistoryAfter(c.unapplied(), c.watermark); err != nil {
+				return err
+			}
 			last, term, d.meta = c.log.Last(), c.log.Vote.Term, c.view.Meta
 			carried = c.owner.Incarnations[0] != d.incarnation
 			return d.notebook.noteDisk(c.view, c.log)
 		})
 	}
 	d.carried.Store(carried)
-	d.memory.Check(last, term)
-	d.remembers.Store(d.memory.Holds())
 	d.unusable, d.shown = errors.Is(err, ErrNoLog) && !errors.Is(err, errGivenUp), last
-	if !MayPass(err) {
+	if !MayPass(err) { // a disk that can't be read has not been seen to forget anything
 		d.known = last
+		d.history.Store(&history)
+		d.memory.Check(last, term)
 	}
+	d.remembers.Store(d.memory.Holds())
 	return last, term, err
 }
 
 // Meta returns that of the state, if Position has just found a log.
 func (d *Disk) Meta() state.Meta { return d.meta }
 
-// Remembers reports whether a voter of this process has stopped with no fault, and Position has ever since found all that the voter had synced.
+// History returns that of the log, as Position last read it. It is zero if there was none, or the log has been started or replaced since.
+func (d *Disk) History() recovery.History { return *cmp.Or(d.history.Load(), new(recovery.History)) }
+
+// Remembers reports whether a voter of this process has stopped with no fault but the disk's errors, and Position has ever since found all that the voter had synced.
 func (d *Disk) Remembers() bool { return d.remembers.Load() }
 
 // Known returns how far the log went before the disk's errors hid it. That is recovery.Unknown if it has not been read since the store started.
@@ -208,7 +216,10 @@ func (d *Disk) inspect(f func(*contents) error) error {
 }
 
 // Enter moves the voter into an incarnation. It has no log there, unless Carry was called first.
-func (d *Disk) Enter(incarnation uint64) { d.incarnation = incarnation }
+func (d *Disk) Enter(incarnation uint64) {
+	d.incarnation = incarnation
+	d.history.Store(nil)
+}
 
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then
 // takes effect in one step, when the store's record of its incarnation is replaced.

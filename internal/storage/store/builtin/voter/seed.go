@@ -26,6 +26,8 @@ type Seed struct {
 	db   *kv.DB // nil once it is closed
 	at   recovery.Position
 	vote consensus.Vote
+	// Stop is that of the seed's state.
+	Stop state.Stop
 	log  *consensus.Log // nil unless the seed has a tail
 }
 
@@ -49,7 +51,7 @@ func (d *Disk) newSeed(fill func(*pebble.DB) error) (_ *Seed, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.at = view.Meta.Applied
+	s.at, s.Stop = view.Meta.Applied, view.Meta.Stop
 	s.vote = consensus.SpentVote(s.at.Term, d.self)
 	return s, errors.Join(d.fence(view.Meta), view.Close())
 }
@@ -142,6 +144,7 @@ func (d *Disk) Install(s *Seed) (err error) {
 		}
 	}
 	d.shown = recovery.Position{}
+	d.history.Store(nil)
 	if err := errors.Join(os.Rename(s.dir, d.dir), durable.SyncDir(filepath.Dir(d.dir))); err != nil {
 		return err
 	}

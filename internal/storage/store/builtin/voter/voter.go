@@ -68,6 +68,7 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 		return nil, errors.Join(err, v.db.Close(), v.watermark.Close())
 	}
 	d.unusable, d.shown = false, recovery.Position{}
+	d.history.Store(nil)
 	d.dropIntent()
 	context.AfterFunc(v.life, func() { v.node.Halt(context.Cause(v.life)) })
 	return v, nil
@@ -147,7 +148,7 @@ func (v *Voter) Err() error { return cmp.Or(context.Cause(v.life), v.node.Err())
 
 // Stop returns once all who use the voter have left, and its files are closed.
 func (v *Voter) Stop() {
-	faultless := v.Err() == nil
+	faultless := v.Err() == nil || errors.Is(v.Err(), kv.ErrDisk) // a write that has failed was never acknowledged
 	v.end(ErrOff)
 	v.node.Stop()
 	v.disk.known, v.disk.memory = v.node.Synced(), recovery.Memory{}

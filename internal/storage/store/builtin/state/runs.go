@@ -1,0 +1,48 @@
+package state
+
+// This file keeps the runs, by which a state can tell whether it has made another's promises. recovery/rollback.go says why.
+
+import (
+	"github.com/sliceproof/sliceproof/internal/base/codec"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
+)
+
+// Point names the promises that the state has made.
+func (m Meta) Point() recovery.Point { return recovery.Point{Run: m.Run, Promises: m.Promises} }
+
+// countPromises comes after each command, with the state's point before it. A run begins with its first promise, so idle restarts leave nothing behind.
+func (t *txn) countPromises(before recovery.Point) {
+	if t.meta.Promises > before.Promises && t.meta.NextRun != 0 {
+		t.set(runTable.numbered(before.Run), codec.Marshal(before))
+		t.meta.Run, t.meta.NextRun = t.meta.NextRun, 0
+	}
+}
+
+// Has is recovery.History.Has for the state.
+func (v *View) Has(p recovery.Point) (bool, error) {
+	end := v.Meta.Point()
+	if p.Run == end.Run {
+		return p.Promises <= end.Promises, nil
+	}
+	end = recovery.Point{}
+	_, err := v.decode(runTable.numbered(p.Run), &end)
+	return p.Promises <= end.Promises, err
+}
+
+// HistoryAfter returns the history of a log whose next entries are yet to be applied, and are committed up to some index. It writes nothing.
+func (v *View) HistoryAfter(next []Entry, committed uint64) (recovery.History, error) {
+	t := &txn{view: v, written: map[string]write{}, meta: v.Meta}
+	h := recovery.History{Committed: t.meta.Point()}
+	for _, e := range next {
+		if t.applyEntry(e); e.Position.Index <= committed {
+			h.Committed = t.meta.Point()
+		}
+	}
+	h.Last, h.Missed, h.Ends = t.meta.Point(), t.meta.Stop.Missed, map[uint64]uint64{t.meta.Run: t.meta.Promises}
+	t.each(runTable, func(value []byte) {
+		var end recovery.Point
+		t.fail(codec.Unmarshal(value, &end))
+		h.Ends[end.Run] = end.Promises
+	})
+	return h, t.err
+}
