@@ -15,9 +15,11 @@ var (
 	DropUploadCall  = call[store.Upload, None]("upload/drop", 0, 0)
 	AcceptJobCall   = call[NewJob, store.JobStatus]("job/accept", maxJob, maxJob)
 	JobCall         = call[store.Key, store.JobStatus]("job/read", 0, maxJob)
-	CancelJobCall   = call[Cancellation, store.JobStatus]("job/cancel", 0, maxJob)
-	ListJobsCall    = call[JobListing, []store.JobStatus]("job/list", 0, store.MaxSegment)
-	EndedJobsCall   = call[int, []store.JobStatus]("job/ended", 0, 2*maxJob)
+	// WholeJobCall needs no quorum.
+	WholeJobCall  = call[store.Key, WholeJob]("job/whole", 0, maxJob)
+	CancelJobCall = call[Cancellation, store.JobStatus]("job/cancel", 0, maxJob)
+	ListJobsCall  = call[JobListing, []store.JobStatus]("job/list", 0, store.MaxSegment)
+	EndedJobsCall = call[int, []store.JobStatus]("job/ended", 0, 2*maxJob)
 )
 
 // maxJob allows for a job whose every line is in a run of its own.
@@ -39,6 +41,14 @@ type NewJob struct {
 type Cancellation struct {
 	Job      store.Key
 	Accepted time.Time
+}
+
+// A WholeJob is what one store knows by itself of a job's name.
+type WholeJob struct {
+	// Job is nil unless the store has one that is Whole.
+	Job *store.JobStatus
+	// Expired is the last segment that the store knows to have expired.
+	Expired uint64
 }
 
 // A JobListing is the arguments of ListJobs.
@@ -72,7 +82,20 @@ func (c *Client) AcceptJob(ctx context.Context, j store.Job, v store.Version) (*
 }
 
 func (c *Client) Job(ctx context.Context, key store.Key) (*store.JobStatus, error) {
-	return ask(ctx, c, JobCall, &key, quick)
+	latest := func(ctx context.Context) (*store.JobStatus, error) { return ask(ctx, c, JobCall, &key, quick) }
+	return orCopy(ctx, latest, func(ctx context.Context) (*store.JobStatus, bool) { return c.wholeJob(ctx, key) })
+}
+
+// wholeJob looks for a job that has ended, whose record is final until it expires. A store with an old disk may have missed that expiry,
+// so a majority must answer.
+func (c *Client) wholeJob(ctx context.Context, key store.Key) (latest *store.JobStatus, found bool) {
+	answers, expired := 0, uint64(0)
+	for known := range askAll(ctx, c, WholeJobCall, &key) {
+		if answers, expired = answers+1, max(expired, known.Expired); known.Job != nil && (latest == nil || known.Job.Ended() > latest.Ended()) {
+			latest = known.Job
+		}
+	}
+	return latest, 2*answers > len(c.credentials.Stores()) && latest != nil && latest.Ended() > expired
 }
 
 func (c *Client) ListJobs(ctx context.Context, tenant string, after uint64, limit int) ([]store.JobStatus, error) {

@@ -42,6 +42,7 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	}
 	var lease store.Lease
 	told := map[uint64]*Confirmation{}
+	empty := 0
 	var failures []error
 	var confirming []cluster.Peer
 	for awaited, latest := len(stores), stores; 2*len(confirming) <= len(stores); awaited-- {
@@ -49,11 +50,18 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 			return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, cmp.Or(errors.Join(failures...), errReplaced))
 		}
 		a := <-answers
+		if a.err == nil && a.Empty {
+			if empty++; 2*empty >= len(stores) { // so more are impaired than may be, and the rest could have missed anything
+				a.err = errors.New("too many stores have empty disks")
+			}
+		}
 		if a.err != nil {
 			failures = append(failures, a.err)
 			continue
 		}
-		told[a.Sum] = a.Confirmation
+		if !a.Empty {
+			told[a.Sum] = a.Confirmation
+		}
 		lease.Partial = lease.Partial || !a.Voting
 		for _, peer := range a.Stores {
 			latest = cluster.WithStore(latest, peer)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -43,8 +44,18 @@ type FindRequest struct {
 	Number uint64
 }
 
-func (s *Syncer) Stage(_ context.Context, staging Staging) (builtin.None, error) {
-	return builtin.None{}, s.archive.Stage(staging.Number, staging.Data)
+func (s *Syncer) Stage(ctx context.Context, staging Staging) (builtin.None, error) {
+	return s.write(ctx, len(staging.Data), func() error { return s.archive.Stage(staging.Number, staging.Data) })
+}
+
+// write lets a call wait only until its caller gives up, so that a disk which hangs does not keep all that the store is sent.
+func (s *Syncer) write(ctx context.Context, bytes int, f func() error) (none builtin.None, _ error) {
+	weight := int64(min(bytes, maxItem))
+	if err := s.writing.Acquire(ctx, weight); err != nil {
+		return none, err
+	}
+	defer s.writing.Release(weight)
+	return none, f()
 }
 
 // Hold returns once this store has sound copies of the blobs.
@@ -89,25 +100,29 @@ func (s *Syncer) Listed(_ context.Context, file store.ModelKey) ([]store.Digest,
 
 // StageOnMajority returns once a majority have a copy on disk. See state.Barrier for when those count.
 func (s *Syncer) StageOnMajority(ctx context.Context, staging Staging) error {
-	return onMajority(ctx, s, StageCall, s.Stage, staging, callTime)
+	return onMajority(ctx, s, StageCall, s.Stage, staging, len(staging.Data))
 }
 
 // HoldOnMajority returns once a majority have sound copies of the blobs.
 func (s *Syncer) HoldOnMajority(ctx context.Context, blobs []store.Digest) error {
-	return onMajority(ctx, s, HoldCall, s.Hold, blobs, callTime)
+	return onMajority(ctx, s, HoldCall, s.Hold, blobs, 0)
 }
 
-// onMajority makes a call on every store, and returns once a majority have done it. The slower stores are left to finish
-// for as long as linger, or they would have to fetch it again.
+// onMajority makes a call on every store, and returns once a majority have done it. The slower stores are left to finish, or they
+// would have to fetch it again. bytes is how much data the request has.
 func onMajority[Request any](
 	ctx context.Context, s *Syncer, m rpc.Method[Request, builtin.None],
-	local func(context.Context, Request) (builtin.None, error), request Request, linger time.Duration,
+	local func(context.Context, Request) (builtin.None, error), request Request, bytes int,
 ) error {
 	calling, stop := context.WithTimeout(s.life, callTime)
-	defer time.AfterFunc(linger, stop)
+	var calls sync.WaitGroup
+	defer func() {
+		ended := s.stragglers.add(bytes, stop)
+		go func() { calls.Wait(); ended() }()
+	}()
 	done, call := make(chan error, s.peers.Count), m.Prepare(&request)
 	for i, peer := range s.peers.Stores() {
-		go func() {
+		calls.Go(func() {
 			var err error
 			if i == s.peers.Self {
 				_, err = local(calling, request)
@@ -115,7 +130,7 @@ func onMajority[Request any](
 				_, err = call(calling, s.peers, peer)
 			}
 			done <- err
-		}()
+		})
 	}
 	var failures []error
 	for copies := 0; copies < s.peers.Majority(); {

@@ -3,7 +3,6 @@ package copies
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -18,12 +17,8 @@ var (
 	HoldPiecesCall = rpc.Method[[]store.Digest, builtin.None]{Path: "/peer/piece/hold", Callers: peers.StoresOnly}
 )
 
-// pieceLinger is how long the slower stores get for a piece that a majority have. Pieces can come at the speed of the
-// network, so a store that is silent must not keep a minute of them in memory.
-const pieceLinger = time.Second
-
-func (s *Syncer) StagePiece(_ context.Context, data []byte) (builtin.None, error) {
-	return builtin.None{}, s.archive.PutPiece(data)
+func (s *Syncer) StagePiece(ctx context.Context, data []byte) (builtin.None, error) {
+	return s.write(ctx, len(data), func() error { return s.archive.PutPiece(data) })
 }
 
 // HoldPieces returns once this store has the pieces.
@@ -45,12 +40,12 @@ func (s *Syncer) HoldPieces(ctx context.Context, pieces []store.Digest) (none bu
 
 // StagePieceOnMajority is StageOnMajority for a piece.
 func (s *Syncer) StagePieceOnMajority(ctx context.Context, data []byte) error {
-	return onMajority(ctx, s, StagePieceCall, s.StagePiece, data, pieceLinger)
+	return onMajority(ctx, s, StagePieceCall, s.StagePiece, data, len(data))
 }
 
 // HoldPiecesOnMajority is HoldOnMajority for pieces.
 func (s *Syncer) HoldPiecesOnMajority(ctx context.Context, pieces []store.Digest) error {
-	return onMajority(ctx, s, HoldPiecesCall, s.HoldPieces, pieces, pieceLinger)
+	return onMajority(ctx, s, HoldPiecesCall, s.HoldPieces, pieces, 0)
 }
 
 // fetchPieces gets those that are wanted and missing. Like repair, it stops early if the log has grown.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/incarnation"
@@ -39,6 +41,8 @@ type Syncer struct {
 	leapt    time.Time     // when leap last ended. It needs working
 
 	savingKeyring sync.Mutex
+	stragglers    stragglers
+	writing       *semaphore.Weighted // the bytes that are being staged
 
 	scrubbed, diverged atomic.Bool
 	filesSuspect       atomic.Bool // asks for the saved list of model files to be read again
@@ -52,7 +56,7 @@ type Syncer struct {
 // New returns a syncer. Run starts its background work, and the end of life stops all of its work.
 func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Syncer {
 	return &Syncer{
-		archive: a, peers: others, log: log, life: life,
+		archive: a, peers: others, log: log, life: life, writing: semaphore.NewWeighted(maxItem),
 		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Files: a.Files(), Keyring: a.Keyring()},
 	}
 }

@@ -114,6 +114,25 @@ func (s *server) job(ctx context.Context, key store.Key) (store.JobStatus, error
 	})
 }
 
+// wholeJob looks in this store's state, whether or not the store votes, and then in its archive.
+func (s *server) wholeJob(ctx context.Context, key store.Key) (known builtin.WholeJob, err error) {
+	if ended := s.member.Disk.EndedJobs(); ended != nil {
+		known = builtin.WholeJob{Job: ended.Whole[key], Expired: ended.Expired}
+	} else if v := s.member.Voter(); v != nil {
+		err = v.Use(ctx, func(context.Context) (err error) {
+			known, err = voter.Read(v, func(view *state.View) (builtin.WholeJob, error) {
+				jobs, err := view.Jobs([]store.Key{key})
+				return builtin.WholeJob{Job: jobs[key], Expired: view.Meta.Expired.Segment}, err
+			})
+			return err
+		})
+	}
+	if err == nil && (known.Job == nil || !known.Job.Whole()) {
+		known.Job, err = s.archive.FiledJob(0, key, known.Expired)
+	}
+	return known, err
+}
+
 func (s *server) cancelJob(ctx context.Context, c builtin.Cancellation) (store.JobStatus, error) {
 	j, err := jobOf(s.propose(ctx, state.Command{CancelJob: &c}))
 	if !errors.Is(err, store.ErrNotFound) {

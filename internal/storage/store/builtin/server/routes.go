@@ -59,6 +59,7 @@ func (s *server) routes() http.Handler {
 	guarded.Handle("/", s.unlessBehind(s.unlessUnmigrated(latest)))
 	route(guarded, s, builtin.ConfirmCall, s.confirm)
 	route(guarded, s, builtin.ArchivedCall, s.archived)
+	route(guarded, s, builtin.WholeJobCall, s.wholeJob)
 	route(guarded, s, builtin.SegmentCall, s.segment)
 	route(guarded, s, builtin.RemainsCall, s.remains)
 	route(guarded, s, builtin.HeadingsCall, s.headings)
@@ -98,7 +99,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, copies.ListedCall, s.syncer.Listed)
 	route(mux, s, copies.SurvivorsCall, s.syncer.Survivors)
 	mux.HandleFunc("POST "+member.RaftPath, s.member.ServeRaft) // which compares incarnations by itself
-	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing, s.peers.Confirm))
+	mux.Handle("/", s.evenIfEmpty(incarnation.Guard(guarded, s.peers.Standing, s.peers.Confirm)))
 	return mux
 }
 

@@ -95,10 +95,7 @@ func ReadContents(r io.Reader, inputs bool) (*store.Contents, error) {
 
 // ContentsAfter returns what the state will hold once it has applied the next entries, with no inputs. It writes nothing.
 func (v *View) ContentsAfter(next []Entry) (*store.Contents, error) {
-	t, c := &txn{view: v, written: map[string]write{}, meta: v.Meta}, newCollector(false)
-	for _, e := range next {
-		t.applyEntry(e)
-	}
+	t, c := v.after(next), newCollector(false)
 	err := v.scan(firstKey, afterLastKey, func(key, value []byte) error {
 		if _, changed := t.written[string(key)]; changed {
 			return nil

@@ -80,3 +80,24 @@ func (v *View) WholeJobs() (whole []store.JobStatus, _ error) {
 	}
 	return whole, nil
 }
+
+// EndedJobs are what can be read of a state's jobs with no quorum.
+type EndedJobs struct {
+	Whole map[store.Key]*store.JobStatus
+	// Expired is the last segment that has expired.
+	Expired uint64
+}
+
+// EndedJobsAfter returns those that the state will have once it has applied the next entries. It writes nothing.
+func (v *View) EndedJobsAfter(next []Entry) (*EndedJobs, error) {
+	t := v.after(next)
+	ended := &EndedJobs{Whole: map[store.Key]*store.JobStatus{}, Expired: t.meta.Expired.Segment}
+	var keys []store.Key
+	t.each(endedJobTable, func(value []byte) { t.fail(appendDecoded(&keys, value)) })
+	for _, key := range keys {
+		if j := t.job(key); j != nil && j.Whole() {
+			ended.Whole[key] = j
+		}
+	}
+	return ended, t.err
+}

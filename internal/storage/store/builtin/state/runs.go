@@ -31,7 +31,7 @@ func (v *View) Has(p recovery.Point) (bool, error) {
 
 // HistoryAfter returns the history of a log whose next entries are yet to be applied, and are committed up to some index. It writes nothing.
 func (v *View) HistoryAfter(next []Entry, committed uint64) (recovery.History, error) {
-	t := &txn{view: v, written: map[string]write{}, meta: v.Meta}
+	t := v.after(nil)
 	h := recovery.History{Committed: t.meta.Point()}
 	for _, e := range next {
 		if t.applyEntry(e); e.Position.Index <= committed {

@@ -27,6 +27,15 @@ type write struct {
 	size    int // of the value that was deleted, which tells Pebble how much room a compaction would free
 }
 
+// after returns a transaction that has applied the next entries.
+func (v *View) after(next []Entry) *txn {
+	t := &txn{view: v, written: map[string]write{}, meta: v.Meta}
+	for _, e := range next {
+		t.applyEntry(e)
+	}
+	return t
+}
+
 func (t *txn) fail(err error) { t.err = cmp.Or(t.err, err) }
 
 // get returns a value, which is valid until the next read.

@@ -36,19 +36,19 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download, Carried, Remembers, History, Intent, Notes, Fault and Retry.
+// at a time, except for Download, Carried, Remembers, History, EndedJobs, Intent, Notes, Fault and Retry.
 type Disk struct {
 	dir         string
 	self, count int
 	name        string
-	incarnation uint64                           // the current one's ID; a log of any other counts as empty
-	unusable    bool                             // Position found the log damaged, or another store's
-	shown       recovery.Position                // what Position last returned for the present files
-	known       recovery.Position                // the log's end when it was last read or written
-	meta        state.Meta                       // of the state that Position last found
-	memory      recovery.Memory                  // of the last voter
-	remembers   atomic.Bool                      // memory.Holds, for callers that hold no lock
-	history     atomic.Pointer[recovery.History] // of the log that Position last found
+	incarnation uint64                  // the current one's ID; a log of any other counts as empty
+	unusable    bool                    // Position found the log damaged, or another store's
+	shown       recovery.Position       // what Position last returned for the present files
+	known       recovery.Position       // the log's end when it was last read or written
+	meta        state.Meta              // of the state that Position last found
+	memory      recovery.Memory         // of the last voter
+	remembers   atomic.Bool             // memory.Holds, for callers that hold no lock
+	reading     atomic.Pointer[reading] // nil once the log has been started or replaced
 	intent      atomic.Pointer[recovery.Intent]
 	fault       atomic.Pointer[error]
 	carried     atomic.Bool
@@ -138,11 +138,11 @@ func (d *Disk) Exists() bool { return exists(d.dir) }
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
 // than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
-	carried, history := false, recovery.History{}
+	carried, read := false, reading{}
 	err := classify(d.undoHalfInstall())
 	if err == nil {
 		err = d.inspect(func(c *contents) (err error) {
-			if history, err = c.view.HistoryAfter(c.unapplied(), c.watermark); err != nil {
+			if read, err = c.read(); err != nil {
 				return err
 			}
 			last, term, d.meta = c.log.Last(), c.log.Vote.Term, c.view.Meta
@@ -154,7 +154,7 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	d.unusable, d.shown = errors.Is(err, ErrNoLog) && !errors.Is(err, errGivenUp), last
 	if !MayPass(err) { // a disk that can't be read has not been seen to forget anything
 		d.known = last
-		d.history.Store(&history)
+		d.reading.Store(&read)
 		d.memory.Check(last, term)
 	}
 	d.remembers.Store(d.memory.Holds())
@@ -165,7 +165,10 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 func (d *Disk) Meta() state.Meta { return d.meta }
 
 // History returns that of the log, as Position last read it. It is zero if there was none, or the log has been started or replaced since.
-func (d *Disk) History() recovery.History { return *cmp.Or(d.history.Load(), new(recovery.History)) }
+func (d *Disk) History() recovery.History { return cmp.Or(d.reading.Load(), new(reading)).history }
+
+// EndedJobs returns those that the log has committed. It is nil when History is zero.
+func (d *Disk) EndedJobs() *state.EndedJobs { return cmp.Or(d.reading.Load(), new(reading)).ended }
 
 // Remembers reports whether a voter of this process has stopped with no fault but the disk's errors, and Position has ever since found all that the voter had synced.
 func (d *Disk) Remembers() bool { return d.remembers.Load() }
@@ -218,7 +221,7 @@ func (d *Disk) inspect(f func(*contents) error) error {
 // Enter moves the voter into an incarnation. It has no log there, unless Carry was called first.
 func (d *Disk) Enter(incarnation uint64) {
 	d.incarnation = incarnation
-	d.history.Store(nil)
+	d.reading.Store(nil)
 }
 
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then

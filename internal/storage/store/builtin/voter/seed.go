@@ -144,7 +144,7 @@ func (d *Disk) Install(s *Seed) (err error) {
 		}
 	}
 	d.shown = recovery.Position{}
-	d.history.Store(nil)
+	d.reading.Store(nil)
 	if err := errors.Join(os.Rename(s.dir, d.dir), durable.SyncDir(filepath.Dir(d.dir))); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 		return nil, errors.Join(err, v.db.Close(), v.watermark.Close())
 	}
 	d.unusable, d.shown = false, recovery.Position{}
-	d.history.Store(nil)
+	d.reading.Store(nil)
 	d.dropIntent()
 	context.AfterFunc(v.life, func() { v.node.Halt(context.Cause(v.life)) })
 	return v, nil
