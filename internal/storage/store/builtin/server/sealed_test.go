@@ -91,7 +91,7 @@ func TestDamageToTheFenceSealsNoStoreAndIsMended(t *testing.T) {
 		d.stop(0)
 		check(damage())
 		d.start(0)
-		if d.decide(fmt.Sprint(i), "after the damage"); len(must(os.ReadFile(sealed))) == 0 || !must(os.Stat(moved)).IsDir() {
+		if d.decide(fmt.Sprint(i), "after the damage"); len(must(os.ReadFile(sealed))) == 0 || len(must(os.ReadFile(moved))) == 0 {
 			t.Errorf("after damage %d an earlier release could run", i)
 		}
 	}
