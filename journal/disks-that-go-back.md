@@ -33,6 +33,10 @@ The gateways' marks now carry the run too. That made the comparison of the archi
 5. **No other step replaces an applied promise.** Raft overwrites only what a store has not applied. A store replaces its state in a join, in catching up, and when its digest differs. Before each it asks the leader whether that has its last point.
    If the leader does not answer, a join waits, and a state with another digest is set aside as damaged. A catch-up goes on, since a leader that has yet to settle may need that follower for its quorum.
 
+Our first version took any store's word. An old test then failed, in which a state has one false promise, as after an error of the memory: that state overruled the sound ones, and all copied it.
+So a store's word counts only against a log that has had another restart, or ends in another term. A rollback always leaves one of those. A false state can still win if its store goes down
+before the digests catch it, and the others then restart a store or elect a leader, and promise nothing more.
+
 **What is left.** A promise that no store on hand has applied can't be told from an uncommitted entry until a gateway shows its mark. If its last copy joins the wrong history first, it is gone.
 That takes a rollback of a majority, and a loss of power or a crash in the milliseconds before the promise was applied on that store.
 

@@ -24,6 +24,7 @@ type Knock struct {
 	Name        string
 	Incarnation recovery.Incarnation
 	Committed   recovery.Point
+	Restart     uint64
 }
 
 // A KnockReply says whether the voters have been stopped, and whether their state lacks what the caller knows.
@@ -35,7 +36,7 @@ type KnockReply struct {
 // Admit answers KnockCall.
 func (m *Member) Admit(ctx context.Context, k Knock) (KnockReply, error) {
 	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (reply KnockReply, err error) {
-		if k.Incarnation == v.Machine().Meta().Incarnation {
+		if meta := v.Machine().Meta(); k.Incarnation == meta.Incarnation && k.Restart != meta.Restart() {
 			reply.Lacking, err = m.StopIfLacking(ctx, v, k.Name, k.Committed)
 		}
 		reply.Stop = v.Machine().Meta().Stop
@@ -80,20 +81,20 @@ func (m *Member) Stop(ctx context.Context, v *voter.Voter, missed recovery.Point
 	return err
 }
 
-func (m *Member) knock(ctx context.Context, at cluster.Peer, committed recovery.Point) (*KnockReply, error) {
+func (m *Member) knock(ctx context.Context, at cluster.Peer, committed recovery.Point, restart uint64) (*KnockReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	return KnockCall.Call(ctx, m.Peers, at, &Knock{m.Peers.Stores()[m.Peers.Self].Name, m.Peers.Incarnation().Incarnation, committed})
+	return KnockCall.Call(ctx, m.Peers, at, &Knock{m.Peers.Stores()[m.Peers.Self].Name, m.Peers.Incarnation().Incarnation, committed, restart})
 }
 
 // standsAside ends a voter whose leader says that it lacks some of the voter's promises. Such a voter was only cut off while the other
 // stores went back. Once the voter is off, its store asks to join like any other.
 func (m *Member) standsAside(ctx context.Context, v *voter.Voter) bool {
-	status := v.Status()
+	status, meta := v.Status(), v.Machine().Meta()
 	if !status.Led || status.Leader == m.Peers.Self {
 		return false
 	}
-	reply, err := m.knock(ctx, m.Peers.Stores()[status.Leader], v.Machine().Meta().Point())
+	reply, err := m.knock(ctx, m.Peers.Stores()[status.Leader], meta.Point(), meta.Restart())
 	if err != nil || !reply.Lacking {
 		return false
 	}
@@ -104,7 +105,7 @@ func (m *Member) standsAside(ctx context.Context, v *voter.Voter) bool {
 // askToJoin returns nil if this store may give up its state for a donor's.
 func (m *Member) askToJoin(ctx context.Context, donor cluster.Peer) error {
 	own, in := m.Disk.History(), m.Peers.Incarnation().Incarnation
-	reply, err := m.knock(ctx, donor, own.Committed)
+	reply, err := m.knock(ctx, donor, own.Committed, own.Restart)
 	if err != nil || reply.Stop == (state.Stop{}) {
 		return err
 	}

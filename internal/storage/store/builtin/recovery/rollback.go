@@ -16,6 +16,9 @@ package recovery
 //  4. A store that has a proven point which the voters lack does not join them. It stops them, and holds a recovery.
 //     No store joins voters that have been stopped.
 //
+// A store's word proves nothing against a log that has had no other restart since. Their histories can't have parted, so one of the two states
+// is wrong, as after an error of the memory. Copying that state could spread the error, so the stores' digests must decide.
+//
 // docs/design/recovery.md has the argument, and rollback_test.go the model.
 
 import "errors"
@@ -37,6 +40,8 @@ type History struct {
 	Committed, Last Point
 	// Missed is the point for lack of which the stores were stopped, if the log has such an entry.
 	Missed Point
+	// Restart is the random number that a store has committed last.
+	Restart uint64
 }
 
 // Has reports whether the history has made every promise up to a point. Every history has the zero Point.
@@ -52,8 +57,8 @@ func (h History) Outdoes(lacking bool, missed Point) bool {
 var ErrWentBack = errors.New("most of the stores have gone back to old disks, and one has a later state: " +
 	"start every store, or see `sliceproof store go-on --without`")
 
-// A gap says whose points one log lacks, for each of a History's points.
-type gap struct{ committed, last, missed Set }
+// A gap says whose points one log lacks, for each of a History's points, and whose Restart is another.
+type gap struct{ committed, last, missed, restart Set }
 
 // Compare tells the recovery each store's history, or the zero History for a store that has yet to report. Call it before each Freeze succeeds.
 func (r *Recovery) Compare(histories []History) {
@@ -63,6 +68,7 @@ func (r *Recovery) Compare(histories []History) {
 			r.gaps[i].committed |= Set(rank(!own.Has(other.Committed))) << j
 			r.gaps[i].last |= Set(rank(!own.Has(other.Last))) << j
 			r.gaps[i].missed |= Set(rank(!own.Has(other.Missed))) << j
+			r.gaps[i].restart |= Set(rank(own.Restart != other.Restart)) << j
 		}
 	}
 }
@@ -77,7 +83,11 @@ func (r *Recovery) overrule() error {
 	refuted := logs & r.where(func(stopped int) bool {
 		return r.gaps[stopped].missed.Has(stopped) && logs&r.where(func(i int) bool { return !r.gaps[i].missed.Has(stopped) }) != 0
 	})
-	complete := logs & r.where(func(i int) bool { return r.gaps[i].committed&logs == 0 && r.gaps[i].missed&refuted == 0 })
+	complete := logs & r.where(func(i int) bool {
+		// A restart that was cut short has left only a new term.
+		mayHaveParted := r.gaps[i].restart | r.where(func(j int) bool { return r.logs[j].Log.Term != r.logs[i].Log.Term })
+		return r.gaps[i].committed&mayHaveParted&logs == 0 && r.gaps[i].missed&refuted == 0
+	})
 
 	r.overruled = refuted // an old disk may have a Stop that the other stores have left behind
 	if best := r.latestOf(logs); best&^complete != 0 {

@@ -29,7 +29,14 @@ type shelvedWorld struct {
 	calledForHelp bool
 }
 
-// An entry's id is that of a promise, or zero, or for a Stop the negative of the promise that was missed.
+// An entry's id is that of a promise, or from firstBarrier on that of a Barrier, or for a Stop the negative of the promise that was missed.
+const firstBarrier = 8
+
+// barrier commits one, whose id no other has.
+func (w *shelvedWorld) barrier(among Set) bool {
+	return w.commit(among, firstBarrier+4*w.left.recoveries+w.left.joins, true)
+}
+
 type shelvedDisk struct {
 	log           log
 	term, applied int8
@@ -51,7 +58,7 @@ const (
 // ids has a bit for each promise of a log.
 func (l log) ids() (ids Set) {
 	for _, e := range l.entries[:l.length] {
-		if e.id > 0 {
+		if e.id > 0 && e.id < firstBarrier {
 			ids |= 1 << e.id
 		}
 	}
@@ -74,6 +81,11 @@ func (w *shelvedWorld) history(d shelvedDisk) History {
 	h := History{Ends: map[uint64]uint64{}, Committed: w.point(d.committed()), Last: w.point(d.log.ids()), Missed: w.point(1 << d.log.missed())}
 	for _, id := range members(d.log.ids()) {
 		h.Ends[uint64(id)] = uint64(w.counts[id])
+	}
+	for _, e := range d.log.entries {
+		if e.id >= firstBarrier {
+			h.Restart = uint64(e.id)
+		}
 	}
 	switch w.flaw {
 	case raftsOrder:
@@ -146,10 +158,11 @@ func (w *shelvedWorld) join(i int) bool {
 		return false
 	}
 	last := int8(w.point(w.disks[i].committed()).Run)
-	if w.flaw != noKnock && w.show(w.voting, last) {
+	restarted := w.history(w.disks[i]).Restart != w.history(w.latest(w.voting)).Restart
+	if w.flaw != noKnock && restarted && w.show(w.voting, last) {
 		return true
 	}
-	if w.latest(w.voting).log.missed() != 0 && w.flaw != joinsStopped || !w.commit(w.voting, 0, true) {
+	if w.latest(w.voting).log.missed() != 0 && w.flaw != joinsStopped || !w.barrier(w.voting) {
 		return false
 	}
 	w.disks[i] = w.latest(w.voting)
@@ -174,6 +187,9 @@ func (w *shelvedWorld) held(stores Set) (ids Set) {
 
 // recover restarts the stores that are not absent. A link is cut once so many have started, and the recovery ends there.
 func (w *shelvedWorld) recover(absent Set, starts int) bool {
+	if !spend(&w.left.recoveries) {
+		return false
+	}
 	run, present, histories := OfAll(w.n, 9), Set(1<<w.n-1)&^absent, make([]History, w.n)
 	if absent != 0 {
 		run = Partial(w.n, absent)
@@ -204,8 +220,8 @@ func (w *shelvedWorld) recover(absent Set, starts int) bool {
 			break
 		}
 	}
-	w.commit(w.voting&present, 0, true) // the barrier, if a majority have started
-	return spend(&w.left.recoveries)
+	w.barrier(w.voting & present) // if a majority have started
+	return true
 }
 
 type shelvedStep struct {

@@ -3,12 +3,17 @@ package state
 // This file keeps the runs, by which a state can tell whether it has made another's promises. recovery/rollback.go says why.
 
 import (
+	"cmp"
+
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
 
 // Point names the promises that the state has made.
 func (m Meta) Point() recovery.Point { return recovery.Point{Run: m.Run, Promises: m.Promises} }
+
+// Restart is that of recovery.History.
+func (m Meta) Restart() uint64 { return cmp.Or(m.NextRun, m.Run) }
 
 // countPromises comes after each command, with the state's point before it. A run begins with its first promise, so idle restarts leave nothing behind.
 func (t *txn) countPromises(before recovery.Point) {
@@ -39,6 +44,7 @@ func (v *View) HistoryAfter(next []Entry, committed uint64) (recovery.History, e
 		}
 	}
 	h.Last, h.Missed, h.Ends = t.meta.Point(), t.meta.Stop.Missed, map[uint64]uint64{t.meta.Run: t.meta.Promises}
+	h.Restart = t.meta.Restart()
 	t.each(runTable, func(value []byte) {
 		var end recovery.Point
 		t.fail(codec.Unmarshal(value, &end))
