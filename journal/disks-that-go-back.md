@@ -21,7 +21,7 @@ The gateways' marks now carry the run too. That made the comparison of the archi
 
 ## The argument
 
-[The design page](../docs/design/recovery.md#disks-that-go-back) has the rules. These are the steps that a reader should check.
+[`rollback.go`](../internal/storage/store/builtin/recovery/rollback.go) has the rules. These are the steps that a reader should check.
 
 1. **A point names one history.** Two logs can hold different committed entries only after a majority have stopped voting and come back with less. No store proposes a client's command until it has committed a
    Barrier with a fresh random run. So the first promise after the parting is in a run that the other history lacks. The exception is what a store commits again before its Barrier, from an archive or its copy of the keyring. Those were promises of the other history already.
@@ -43,6 +43,6 @@ That takes a rollback of a majority, and a loss of power or a crash in the milli
 ## The model
 
 `rollback_test.go` runs the real `Recovery` on three and four stores. Any set of disks may be swapped for old ones and put back. Any majority may commit while the other links are cut, and a recovery may be cut off after one start.
-Five flaws each leave one rule out, and the search finds a loss for each. With Raft's order alone it finds STO1 in seven steps. Three stores take 312,875 states, and `-deep` has the larger budgets.
+Five flaws each leave one rule out, and the search finds a loss for each. With Raft's order alone it finds STO1 in seven steps. Three stores take 315,128 states. `-deep` adds three budgets of 21 million states, two of them with four stores, and passed.
 The model takes each commit and each recovery as one step, and gives each promise a run of its own. `TestAStateHasJustThePointsThatItHasPassed` checks the real runs.
 The model was written after the rules, and not before them.

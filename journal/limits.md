@@ -15,4 +15,6 @@ All five hold. R2 is the weakest: more copies would cure it, so it is a limit of
 
 One part of KN13 was no limit. Without `pg_read_all_stats`, an unlisted standby could hide a listed one that is asynchronous. [The strict rule](strict-postgres.md) demands that grant.
 
+0.3.1 narrows [KN2](bugs/KN2-stores-that-go-back-together.md#in-031) and [KN14](one-history.md#a-bucket-that-both-copies-share).
+
 The first four are under [Limits](../docs/reference/promises.md#limits). Their marked tests stay, since they show each limit. VC8 was stated in the guide to tables, until 0.3.1 refused such a range after all.

@@ -28,3 +28,20 @@ One node with an old disk ends the wait too, and a lost ID gets 404 until a node
 The mark has no fsync until 0.6 s later, since a gateway's slow disk must not hold up its answers. So a power cut can hide a snapshot that lacks only those last 0.6 s.
 
 **In 0.3.0** what is left is stated as [a limit](../limits.md).
+
+## In 0.3.1
+
+A review pointed out that the argument holds only if nothing outside the nodes remembers. Each such memory was weighed.
+
+| Memory | What came of it |
+|---|---|
+| A store that kept its disk, and comes late | **It now stops the others**, and they go on from its state ([STO1](fixed/STO1-putting-the-newer-disks-back-lost-accepted-work.md)). So the limit now needs every store that runs to have gone back, and not just most |
+| A gateway that remembers, and comes late | **It is now exact.** Its mark was a count, so stores that had made as many other acceptances meanwhile passed for sound |
+| A backup, in a folder or a locked bucket | **It now stops the stores**, when an update finds that they lack what it holds of the same incarnation. The follower of a locked backup does so at its next update. `TestABackupStopsStoresThatHaveGoneBack` failed without that. Not on PostgreSQL, where the bucket must have gone back as well, and the update only refuses |
+| A witness that is ahead | Not built. It answers with a size that nobody has signed. If that stopped the stores, any witness could stop the cluster until a go-on, and no result is to wait for a witness. The status reports it, as before |
+| A client's checkpoint or signed acceptance | Not built. It is signed, so it would be sound proof, but it needs a new call of the API. A client that keeps a checkpoint already stops itself |
+| An fsync of the guard's mark before each answer | Not built. It adds a sync to every call that shows a later state. It helps only if every guard loses power, and the stores' snapshot is from the 0.6 s before that |
+
+**Why no fix is possible for the rest.** In one run the cluster stops at time T, and starts later. In another it runs on after T, and every disk then goes back to T.
+Until something from outside calls, every node holds the same bytes and gets the same messages in both. In the first run the cluster must serve, whether or not any backup, witness or client can be reached.
+So in the second it serves too, and may accept a lost ID again. An outside memory can only shorten that time, unless the cluster waits for it, and then it is one more store whose disk can go back.

@@ -46,6 +46,8 @@ func (thinCluster) Contents(context.Context) (*store.Contents, error) {
 	return c, codec.Unmarshal(read("thin/keyring"), &c.Keyring)
 }
 
+func (thinCluster) StopIfLacking(context.Context, *store.Contents) error { return nil }
+
 func (thinCluster) Get(_ context.Context, blob store.Blob) ([]byte, error) {
 	if blob.Number == 0 {
 		return []byte(weights), nil

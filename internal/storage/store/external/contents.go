@@ -226,3 +226,6 @@ func missingIfDamaged(data []byte, err error) ([]byte, error) {
 	}
 	return data, err
 }
+
+// StopIfLacking does nothing. A database that has gone back is stopped by its bucket.
+func (*Reader) StopIfLacking(context.Context, *store.Contents) error { return nil }

@@ -24,6 +24,9 @@ import (
 type Storage interface {
 	store.Ledger
 	store.Blobs
+	// StopIfLacking is given a ledger that the storage may have lost. If it has, within its present incarnation, the storage
+	// may stop as it does for a gateway's mark, and then returns store.ErrWentBack.
+	StopIfLacking(ctx context.Context, earlier *store.Contents) error
 }
 
 // tries is how often a backup reads the ledger. What the cluster deletes during the copy, a later ledger does not need, and each try has less left to copy.
@@ -189,6 +192,7 @@ func (m *Manifest) nameState(path string) (err error) {
 func (m *Manifest) ledgers() ([]*store.Contents, error) {
 	// The manifest shows this much even if its state is lost.
 	held := []*store.Contents{{Cluster: m.Incarnation.Cluster, Promises: m.Meta.Promises, Head: m.Inventory.Head, Files: m.Inventory.Files}}
+	held[0].Incarnation, held[0].Run = store.Incarnation{Counter: m.Incarnation.Counter, ID: m.Incarnation.Value}, m.Meta.Run
 	for _, path := range statesIn(m.dir) {
 		if earlier, err := readState(path, false); unreadable(err) {
 			return nil, err

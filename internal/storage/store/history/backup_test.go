@@ -61,6 +61,8 @@ func (c *small) migrate() {
 
 func (c *small) Contents(context.Context) (*store.Contents, error) { return new(c.contents), nil }
 
+func (*small) StopIfLacking(context.Context, *store.Contents) error { return nil }
+
 func (c *small) Get(_ context.Context, item store.Blob) ([]byte, error) {
 	if c.beforeGet != nil {
 		if err := c.beforeGet(item.Number); err != nil {

@@ -41,6 +41,11 @@ func takeLedger(ctx context.Context, from Storage, backup string, held []*store.
 		case lacking != nil && !c.FilesAreListed:
 			return nil, nil, false, fmt.Errorf("%s holds something that the cluster lacks, so keep it. In the cluster, %s", backup, strings.Join(lacking, "; "))
 		default:
+			for _, lost := range held {
+				if err := from.StopIfLacking(ctx, lost); errors.Is(err, store.ErrWentBack) {
+					return nil, nil, false, fmt.Errorf("%s holds something that the cluster lacks: %w. Note that %w", backup, ErrRefused, err)
+				}
+			}
 			return nil, nil, false, fmt.Errorf("%s holds something that the cluster has since gone on without: %w", backup, ErrRefused)
 		}
 	}

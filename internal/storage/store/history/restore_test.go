@@ -78,3 +78,5 @@ func TestARestoreNeedsNoMemoryForEachResult(t *testing.T) {
 		t.Errorf("a restore holds %.0f bytes for each result: %.0f GiB after a year at three million a day", each, each*3e6*365/(1<<30))
 	}
 }
+
+func (*madeUp) StopIfLacking(context.Context, *store.Contents) error { return nil }

@@ -101,6 +101,8 @@ func (h *Synthetic) segment(number uint64) *store.Segment {
 
 func (h *Synthetic) Contents(context.Context) (*store.Contents, error) { return &h.Ledger, nil }
 
+func (*Synthetic) StopIfLacking(context.Context, *store.Contents) error { return nil }
+
 func (h *Synthetic) Get(_ context.Context, blob store.Blob) ([]byte, error) {
 	data, _ := h.segment(blob.Number).Encode()
 	return data, nil

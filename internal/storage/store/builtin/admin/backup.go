@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
@@ -69,6 +70,23 @@ func (r Running) contentsOf(ctx context.Context, peer cluster.Peer) (*store.Cont
 	in := committed.Incarnation
 	c.Cluster, c.Incarnation = in.Cluster, store.Incarnation{Counter: in.Counter, ID: in.Value}
 	return c, err
+}
+
+// StopIfLacking lets a backup remember for the cluster, even if all of the nodes' disks have gone back.
+func (r Running) StopIfLacking(ctx context.Context, earlier *store.Contents) (err error) {
+	knock := &member.Knock{
+		Name: "a backup", Incarnation: recovery.Incarnation{Counter: earlier.Incarnation.Counter, Value: earlier.Incarnation.ID},
+		Committed: recovery.Point{Run: earlier.Run, Promises: earlier.Promises}, Restart: earlier.Run,
+	}
+	for _, peer := range r.credentials.Stores() {
+		var reply *member.KnockReply
+		if reply, err = member.KnockAt(ctx, r.credentials, peer, knock); err == nil && reply.Lacking {
+			return reply.Stop.Err()
+		} else if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // Get implements store.Blobs.

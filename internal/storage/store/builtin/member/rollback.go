@@ -16,8 +16,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
-// KnockCall comes before a store gives up its state. It is answered in any incarnation.
-var KnockCall = rpc.Method[Knock, KnockReply]{Path: "/peer/knock", Callers: peers.StoresOnly}
+// KnockCall comes before a store gives up its state, and from a backup that has more than the cluster. It is answered in any incarnation.
+var KnockCall = rpc.Method[Knock, KnockReply]{Path: "/peer/knock", Callers: peers.StoresAndAdmin}
 
 // A Knock says what its sender knows to be committed.
 type Knock struct {
@@ -81,10 +81,15 @@ func (m *Member) Stop(ctx context.Context, v *voter.Voter, missed recovery.Point
 	return err
 }
 
-func (m *Member) knock(ctx context.Context, at cluster.Peer, committed recovery.Point, restart uint64) (*KnockReply, error) {
+// KnockAt makes a KnockCall.
+func KnockAt(ctx context.Context, dialer rpc.Dialer, peer cluster.Peer, k *Knock) (*KnockReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	return KnockCall.Call(ctx, m.Peers, at, &Knock{m.Peers.Stores()[m.Peers.Self].Name, m.Peers.Incarnation().Incarnation, committed, restart})
+	return KnockCall.Call(ctx, dialer, peer, k)
+}
+
+func (m *Member) knock(ctx context.Context, at cluster.Peer, committed recovery.Point, restart uint64) (*KnockReply, error) {
+	return KnockAt(ctx, m.Peers, at, &Knock{m.Peers.Stores()[m.Peers.Self].Name, m.Peers.Incarnation().Incarnation, committed, restart})
 }
 
 // standsAside ends a voter whose leader says that it lacks some of the voter's promises. Such a voter was only cut off while the other

@@ -116,12 +116,12 @@ func TestNeitherAMoveNorABackupGivesUpWhatOldStoresLack(t *testing.T) {
 			putBack := d.backUp(0)
 			change(d, "late")
 			check(d.takeBackup(dir))
-			putBack()
-			d.start(0)
-			d.expect("early", "early")
-			for _, id := range []string{"", "other", "another"} {
-				if id != "" {
-					change(d, id)
+			for _, id := range []string{"", "other", "other another"} {
+				putBack() // each time, since the backup stops the store
+				d.start(0)
+				d.expect("early", "early")
+				for _, other := range strings.Fields(id) {
+					change(d, other)
 				}
 				if err := d.checkLast(dir); err == nil || !strings.Contains(err.Error(), "lacks what the backup holds") {
 					t.Fatalf("after %q the move says %v", id, err)

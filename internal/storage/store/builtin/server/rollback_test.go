@@ -148,3 +148,26 @@ func TestStoresThatHaveGoneBackAndMadeAsManyOtherChangesStop(t *testing.T) {
 		t.Error("a gateway that has seen the first request is answered")
 	}
 }
+
+// No node remembers the request, and only the backup does.
+func TestABackupStopsStoresThatHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	goBacks := []func(){d.backUp(0), d.backUp(1), d.backUp(2)}
+	d.expectAcceptance("x", patience)
+	dir := d.newBackup()
+	d.kill(d.all()...)
+	for _, goBack := range goBacks {
+		goBack()
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	d.refuses(d.takeBackup(dir), "a backup had seen")
+	d.awaitReason("a backup had seen")
+
+	// Once the operator has accepted the loss, that backup stops nobody.
+	d.goOn()
+	d.client = d.startGateway()
+	d.refuses(d.takeBackup(dir), "use a new folder")
+	d.decide("x", "after")
+}

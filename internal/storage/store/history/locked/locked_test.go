@@ -88,6 +88,8 @@ func (r *rig) Contents(context.Context) (*store.Contents, error) {
 	return &c, nil
 }
 
+func (*rig) StopIfLacking(context.Context, *store.Contents) error { return nil }
+
 func (r *rig) Get(_ context.Context, blob store.Blob) ([]byte, error) {
 	if data, has := r.blobs[blob.Hash]; blob.Number == 0 && has {
 		return data, nil
