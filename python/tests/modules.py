@@ -15,6 +15,7 @@ import transformers
 import sliceproof
 import unseen
 from random_modules import CATEGORIES, OTHER_STEPS, RULES, STEPS, Net
+from sliceproof._prepare.writer import session
 
 LINES = {"amounts": [np.float32(np.arange(2 * n).reshape(n, 2) % 5) for n in (4, 2, 6, 3)]}
 
@@ -154,6 +155,13 @@ class Exports(unittest.TestCase):
             with self.subTest(name):
                 module = Net(functools.partial((STEPS | OTHER_STEPS)[name], c=0.1), "an index")
                 self.check(self.drawn(module, self.rows(5), [self.rows(1)[0] | {"amounts": np.float32(amounts)}]), marked)
+
+    def test_the_new_file_takes_a_batch(self) -> None:
+        for bits in None, 16:
+            with self.subTest(bits=bits):
+                out, rows = unseen.prepare(self.drawn(Net(lambda x: x, "an embedding"), self.rows(300), [], bits=bits), self.folder), self.rows(5)
+                batch = {name: np.stack([row[name] for row in rows]) for name in rows[0]}
+                np.testing.assert_array_equal(session(out).run(None, batch)[0], *sliceproof.run(out, batch).values())
 
     def test_a_branch_that_a_try_hides_is_refused(self) -> None:
         with self.assertRaisesRegex(sliceproof.Refused, "inside a try"):

@@ -18,7 +18,7 @@ from onnxruntime.capi.onnxruntime_pybind11_state import Fail, InvalidArgument  #
 
 from .. import _program, _tensors
 from . import batch, large, layout, ports
-from .convert import Plain, convert
+from .convert import REQUIRES, Plain, convert
 from .graph import Array, Tensor, Unsupported
 from .report import Accuracy, compare
 from .writer import Program, session
@@ -76,7 +76,11 @@ class Preparation:
         results, guards = lower(plain, {t: x.samples for x, t in zip(self.inputs, wholes, strict=True)})
         if size == 1:
             self.results, self.guards = results, guards
-            self.batch_axes = ports.batch_axes(self.original, self.inputs, results)
+            # A module is exported for one request, and the new file can do the same for each row of a batch.
+            is_export = any(entry.key == REQUIRES for entry in model.metadata_props)
+            if is_export:
+                self.inputs = [replace(x, batch_axis=0) for x in self.inputs]
+            self.batch_axes = ports.batch_axes(None if is_export else self.original, self.inputs, results)
             return
         parts = batch.first_request(wholes, results + guards)
         for x, whole in zip(self.inputs, wholes, strict=True):
