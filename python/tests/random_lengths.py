@@ -67,6 +67,7 @@ TERMS = {
     "scaled amounts": "o1 = Mul(money, scales) o2 = Relu(o1) o = MatMul(o2, pair)",
     "a threshold after a scaler": "o1 = Mul(money, scales) o2 = Greater(o1, quarter) o3 = Cast<to = 1>(o2) o = MatMul(o3, pair)",
     "an amount over another": f"{AMOUNT} o1 = Slice(money, one, two, one) o2 = Sub(amount, o1) o3 = Greater(o2, edge) o = Cast<to = 1>(o3)",
+    "a soft threshold": f"{AMOUNT} o1 = Slice(money, one, two, one) o2 = Sub(amount, o1) o = Sigmoid(o2)",
     "a share of words": f"{UNKNOWN} o4 = Less(last, ids) o5 = Cast<to = 1>(o4) o6 = ReduceSum(o5, one) o7 = Div(o3, o6) o8 = CMP(o7, share) o = Cast<to = 1>(o8)",
     "a count's band": f"{UNKNOWN} o4 = Mul(o3, share) o5 = Mul(o4, ten) o = Floor(o5)",
     "the word after a marker": f"{MARKER} o5 = Add(o3, o4) o6 = Gather<axis = 1>(ids, o5) o = Gather(worth, o6)",
@@ -118,9 +119,10 @@ def lines() -> Drawn:
     return Drawn(f"lines: {line}, {comparison} {edge}, {rule} {late}, {pool}", graph, samples, later, not has_rule, {"max_length": longest})
 
 
-def transformer(term: str, head: str = "the first token", is_label: bool = False, comparison: str = "Greater", product: str = "MatMul", **changed: Any) -> onnx.ModelProto:
+def transformer(term: str, head: str = "the first token", ending: str = "Identity", comparison: str = "Greater", product: str = "MatMul", **changed: Any) -> onnx.ModelProto:
     """Adds a term to the first of a head's three scores."""
-    ending = "y = ArgMax<axis = 1, keepdims = 0>(scores)" if is_label else "y = Identity(scores)"
+    is_label = ending == "ArgMax"
+    ending = "y = ArgMax<axis = 1, keepdims = 0>(scores)" if is_label else f"y = {ending}(scores)"
     text = f"{HEADS[head].replace('y = ', 'text = ')} {(TERMS | OTHER_TERMS).get(term, term)} points = {product}(o, worths) scores = Add(text, points) {ending}"
     graph = encoder(text.replace("CMP", comparison), "int64[N] y" if is_label else "float[N, 3] y", more=", int64[N, 2] facts, float[N, 2] money")
     constants = {"years": 65, "edge": f32(1000), "sentinel": f32(-999), "large": f32(3000), "share": f32(0.1), "word": [3], "ten": f32(10), "nothing": f32(0)}
@@ -136,9 +138,10 @@ def note(n: int, least_word: int = 4) -> Request:
 
 
 def text() -> Drawn:
-    term, head, is_label = pick(TERMS if (is_listed := random.random() < 0.85) else OTHER_TERMS), pick(list(HEADS)[:-3]), random.random() < 0.15
+    term, head = pick(TERMS if (is_listed := random.random() < 0.85) else OTHER_TERMS), pick(list(HEADS)[:-3])
+    ending = pick(["Identity"] * 4 + ["ArgMax", "Sigmoid", "Softmax"])
     years, edge, share, comparison = pick([10, 21, 65, 70]), pick([0.0, 0.1, 1000.0, 2500.5]), pick([0.1, 0.15, 0.2, 0.3, 0.7]), pick(COMPARISONS)
-    graph = transformer(term, head, is_label, comparison, pick(["Mul", "MatMul"]), years=years, edge=f32(edge), share=f32(share))
+    graph = transformer(term, head, ending, comparison, pick(["Mul", "MatMul"]), years=years, edge=f32(edge), share=f32(share))
     if is_faint := random.random() < 0.1:  # The first words have decayed, and nothing is added to them.
         (table,) = (t for t in graph.graph.initializer if t.name == "table")
         table.CopyFrom(onnx.numpy_helper.from_array(normal(WORDS, WIDTH) * f32([1e-6, 3e-5, 1e-4, 1e-3] + [1] * (WORDS - 4))[:, None], "table"))
@@ -150,7 +153,7 @@ def text() -> Drawn:
         odd = {"facts": [0, years - 1, years, years + 1, 2 * years], "money": [0, 1, 3.5, -999, 100, 2500.5, *beside(edge), *[np.nan] * ("imputed" in term)]}
         later.append(request | {name: spoiled(request[name], values) for name, values in (odd | {"mask": [0, 1, 1]}).items()})
     samples = [note(n) for n in random.integers(13 if "late" in term else 3, LONGEST + 1, pick([12, 40]))]
-    story = f"text: {head}, {term}, {comparison} {years} {edge} {share}" + ", a label" * is_label + ", faint words" * is_faint
+    story = f"text: {head}, {term}, {comparison} {years} {edge} {share}, {ending}" + ", faint words" * is_faint
     return Drawn(story, graph, samples, later, is_listed, {"bits": "auto", "max_length": LONGEST})
 
 

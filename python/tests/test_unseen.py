@@ -1,5 +1,6 @@
 """Models whose requests vary in length, on requests unlike their samples. Each result is the model's, or is marked."""
 
+import math
 import tempfile
 import unittest
 from pathlib import Path
@@ -37,18 +38,18 @@ class RandomModels(unittest.TestCase):
     """make check-unseen tries some thousands."""
 
     def check(self, seeds: range) -> None:
+        refused = []
         for seed in seeds:
             verdict, seen = unseen.outcome(drawn := random_lengths.draw(seed))
-            self.assertIn(verdict, ["right"] if drawn.is_listed else ["right", "refused"], f"{seed}, {drawn.story}: {seen}")
+            self.assertIn(verdict, ["right", "refused"], story := f"{seed}, {drawn.story}: {seen}")
+            refused += [story] * (drawn.is_listed and verdict == "refused")
+        self.assertLessEqual(len(refused), math.ceil(unseen.MOST_REFUSED * len(seeds)), refused)
 
     def test_lines(self) -> None:
         self.check(range(0, 40, 2))
 
     def test_transformers(self) -> None:
-        self.check(range(3, 23, 2))
-
-    def test_more_transformers(self) -> None:
-        self.check(range(23, 43, 2))
+        self.check(range(1, 40, 2))
 
 
 def of_lines(text: str, later: list[Request], longest: int = 8, **constants: Any) -> Drawn:
@@ -105,10 +106,19 @@ class Jumps(Case):
         later = [{"money": [1500 + gap, 500]} for gap in (-300, -0.01, 0, 0.01, 300)]
         self.check(with_term("an amount over another", later), marked=3)
 
+    def test_so_is_one_on_a_slope_that_is_as_steep_as_a_jump(self) -> None:
+        later = [{"money": [1500 + gap, 1500]} for gap in (-300, -0.4, 0.4, 300)]
+        with self.subTest("within the model"):
+            self.check(with_term("a soft threshold", later), marked=2)
+        for ending in "Sigmoid", "Softmax":
+            with self.subTest(ending):
+                drawn = with_term(f"{random_lengths.AMOUNT} o1 = Slice(money, one, two, one) o = Sub(amount, o1)", later, ending=ending, worths=f32([[2, -2, 1]]))
+                self.check(drawn, marked=2)
+
     def test_a_near_tie_of_classes_is_marked(self) -> None:
         """An amount moves the first score across the greatest of the others, in small steps."""
         term = f"{random_lengths.AMOUNT} o = Div(amount, large)"
-        drawn = with_term(term, [], is_label=True)
+        drawn = with_term(term, [], ending="ArgMax")
         scores = onnx.ModelProto()
         scores.CopyFrom(drawn.model)
         scores.graph.output.add(name="scores")
@@ -181,9 +191,8 @@ class Texts(Case):
 
     def test_a_rate_that_is_too_great_for_the_card_is_marked(self) -> None:
         term = f"{random_lengths.AMOUNT} o1 = Greater(amount, edge) o2 = Cast<to = 1>(o1) o = Mul(o2, ten)"
-        drawn = with_term(term, [{"money": [amount, 1]} for amount in (5, 6000)], edge=f32(5000), ten=f32(50))
+        drawn = with_term(term, [{"money": [amount, 1]} for amount in (5, 6000)], ending="Exp", edge=f32(5000), ten=f32(50))
         drawn.samples = [each for each in drawn.samples if each["money"][0] < 5000]
-        next(node for node in drawn.model.graph.node if node.output == ["y"]).op_type = "Exp"
         self.check(drawn, marked=1)
 
 

@@ -11,7 +11,7 @@ import torch  # type: ignore[import-not-found]
 
 # By each operator that refuses a negative index, which ONNX counts from the end: the index's place among its arguments.
 _INDEXED = {"gather": 2, "index_select": 2, "scatter": 2, "scatter_add": 2, "scatter_reduce": 2, "index_add": 2, "index_copy": 2}
-_LOSE_NAN = {"logit", "special_logit", "atan2", "arctan2", "heaviside"}  # The exports of these give a number for a NaN.
+_LOSE_NAN = {"logit", "special_logit", "atan2", "arctan2", "heaviside", "xlogy", "special_xlogy"}  # The exports of these give a number for a NaN.
 _FLOORED, _REMAINDERS = {"floor_divide", "floordiv", "ifloordiv"}, {"remainder", "mod", "imod"}
 
 

@@ -20,6 +20,8 @@ from .reals import Real
 _ABRUPT = 4  # times the steps beside it. A function that is put together from pieces may have no jump where they meet
 _LEAST_JUMP, _MOST_CHANGE = 0.01, 0.1  # of a function's spread: a jump that counts, and what a slope may change within the margin
 _LEAST_TOKEN_JUMP = 1e-3  # of a function's greatest value
+_GRAIN = 2.0**-14  # of an operand's range: about the least error that it has
+_DECIDED = 4  # A softmax whose greatest score leads by this changes little.
 _COARSE = 1 << 13  # divides the scores of classes, so that the proof can take their maximum
 _MAX_EXPONENT = 88  # The card's Exp takes no greater operand.
 
@@ -42,6 +44,12 @@ def _steps(y: Function, table: curves.Table) -> tuple[Array, Array]:
         with np.errstate(all="ignore"):
             jumps[np.diff(np.sign(gap(table.arguments))) != 0] = np.inf
     return steps, jumps
+
+
+def _is_steep(table: curves.Table) -> bool:
+    """Whether a smooth function is as good as a jump, as a sigmoid of the difference of two amounts is."""
+    moved = np.interp(table.arguments + _GRAIN * table.arguments[-1], table.arguments, table.values)
+    return bool(np.abs(moved - table.values).max() > _LEAST_JUMP * np.ptp(table.values))
 
 
 def _any(p: Program, ones: Node, least: int = 1) -> codes.Coded:
@@ -67,9 +75,11 @@ class Margins:
         self._watched.append(_Watched(gauge, self._real(gauge.tensor), mark))
 
     def function(self, y: Function) -> None:
-        if not y.is_rough:
+        if not y.is_rough and y.base.token is not None:
             return
         table = curves.Table.of(self._p, y)
+        if not y.is_rough and not _is_steep(table):
+            return
         steps, jumps = _steps(y, table)
         if y.base.token is not None:
             if jumps.max() > _LEAST_TOKEN_JUMP * np.abs(table.values).max():
@@ -77,7 +87,7 @@ class Margins:
             return
 
         def mark(margin: float, samples: Array) -> codes.Coded:
-            spread = float(np.interp(samples, table.arguments, table.values).std())
+            spread = float(max(np.interp(samples, table.arguments, table.values).std(), 1e-6 * np.ptp(table.values)))
             counted = np.where(jumps > _LEAST_JUMP * spread, spread + 1, np.minimum(steps, spread + 1))
             passed, at = np.cumsum(np.append(0, counted)), table.arguments
             below, above = np.searchsorted(at, at - margin) - 1, np.searchsorted(at, at + margin, "right")
@@ -85,11 +95,15 @@ class Margins:
 
         self._watch(y.gauge, mark)
 
-    def classes(self, scores: Node, unit: float, gauge: Gauge | None) -> None:
-        """Watches for a second score near the greatest. The margin allows for the errors of both."""
+    def classes(self, scores: Node, unit: float, gauge: Gauge | None, is_softmax: bool) -> None:
+        """Watches for a second score near the greatest. The margin allows for the errors of both. A softmax is a jump only if those are great."""
         p = self._p
+        if is_softmax and _GRAIN * scores.size * unit / 4 <= _LEAST_JUMP:
+            return
 
         def mark(margin: float, _: Array) -> codes.Coded:
+            if is_softmax:
+                margin = margin + _DECIDED if margin > _MOST_CHANGE else -math.inf
             coarse = p.divide(scores, _COARSE)
             raised = p.sum("oz", (0, coarse.hi - coarse.lo), (1, (coarse, "oz")), (-coarse.lo,))
             top = p.node("Max", [p.sum("zo", (0, raised.hi), (1, (raised, "oz")))], (1, 1), 0, raised.hi)

@@ -2,8 +2,11 @@
 
 import math
 
+import numpy as np
+
 from ..graph import Tensor, Unsupported
 from . import margins, sums
+from .curves import Function
 from .program import Node
 from .rules import Lowering
 
@@ -20,8 +23,10 @@ def output(lowering: Lowering, t: Tensor) -> tuple[Node, int, str]:
     rows = (math.prod(x.shape[: x.token]), math.prod(x.shape[x.token + 1 :])) if x.token is not None else (y.shape[0] // t.shape[-1], t.shape[-1])
     if rows[0] > 1 and (x.token is not None and rows[1] > 1 or x.token is None and then not in ("", "Sigmoid", "Exp")):
         raise Unsupported("an output has more axes than one for the tokens and one for their values")
-    if then == "ArgMax" and x.token is None:
-        lowering.margins.classes(y, unit, lowering.gauge(t))
+    if then in ("ArgMax", "Softmax") and x.token is None:
+        lowering.margins.classes(y, unit, lowering.gauge(t), then == "Softmax")
+    if then == "Sigmoid":
+        lowering.margins.function(Function(x, lambda v: 1 / (1 + np.exp(-v)), lowering.gauge(t)))
     if then == "Exp":
         lowering.faults += margins.overflows(p, y, unit)
     if x.token is None or rows[0] == 1 and rows[1] > 1:
