@@ -3,9 +3,11 @@ package jobs
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/e2e"
@@ -51,6 +53,21 @@ func bill(t *testing.T, n *e2e.Network) {
 	// Publishing took most of the earlier time, and is no tenant's work.
 	if first := billed["insurer-03"]; first <= 0 || first > before/2 {
 		t.Errorf("the first tenant is billed %.2f of the %.2f core-seconds spent until then", first, before)
+	}
+
+	// One tenant's uploads are refused for their last line, and another's requests must not pay for them.
+	spoilt, before := string(n.Read("many.jsonl"))+"{\n", spent()
+	for range 20 {
+		if code, answer := n.Call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/jobs/spoilt?model=m&service_class=bulk", spoilt); code != 400 {
+			t.Fatalf("%d %s", code, answer)
+		}
+	}
+	refusing := spent() - before
+	time.Sleep(2 * time.Second) // for the last reports
+	n.Run(t, 0, nil, submit, "few.jsonl --tenant insurer-04 --out after")
+	rows = n.Usage(t)
+	if after := rows[slices.IndexFunc(rows, func(row api.Usage) bool { return row.Tenant == "insurer-04" })].CoreSeconds; after > few+refusing/2 {
+		t.Errorf("three requests are billed %.2f core-seconds, and %.2f after another tenant's refusals, which took %.2f", few, after, refusing)
 	}
 
 	for _, node := range n.Layout.Nodes {

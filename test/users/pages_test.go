@@ -141,3 +141,47 @@ func TestTheVerifierPageSaysWhatIsWrongWithItsFiles(t *testing.T) {
 	page.drop(u.Path("a.json"), u.write(t, "b.json", nil))
 	page.await("#verdict", "One request file")
 }
+
+func TestTheLivePageWarnsOfAGatewayThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	var config cluster.Config
+	gateway := n.Nodes(cluster.Gateway)[1]
+	e2e.Check(t, cluster.ReadJSON(gateway.Config, &config))
+	config.Stores[0].Addr = e2e.FreeAddr()
+	e2e.Check(t, cmp.Or(cluster.WriteJSON(gateway.Config, &config), n.Kill(gateway.Name), n.Start(gateway.Name)))
+	page := openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", n.Layout.AdminToken)
+	page.do(chromedp.Click("#login button"))
+	page.await("#nodes", "gateway-1\tserving", "gateway-2\trefusing work")
+	page.await("#warnings", "gateway-2: it can take no work")
+}
+
+// The text is in order whatever is drawn, so this looks at where each character is.
+func TestANameFromRightToLeftMovesNoNumber(t *testing.T) {
+	t.Parallel()
+	u := &users{Network: &e2e.Network{Dir: t.TempDir()}}
+	u.Run(t, 0, nil, "page")
+	page := openTab(t, "file://"+u.Path("verify.html"), "file://", 1280)
+	page.evaluate(`
+		const facts = [{name: "output", value: '"הונאה" = 2.8907627e-06 0.25'}, {name: "reasons", value: '"العمر" +1.25, "المبلغ" +0.031'}];
+		JSON.parse = () => ({tone: "good", facts})`) // in place of the verifier's verdict
+	page.drop(u.write(t, "a.receipt", []byte("any")))
+	page.await("#verdict", "Top reasons")
+	page.evaluate(`
+		for (const value of [...document.querySelectorAll("#verdict dd")].slice(0, 2)) {
+			const texts = document.createTreeWalker(value, NodeFilter.SHOW_TEXT), range = new Range();
+			let last = 0, digits = 0;
+			while (texts.nextNode()) {
+				for (const {index} of texts.currentNode.data.matchAll(/[-+\d]/g)) {
+					range.setStart(texts.currentNode, index);
+					range.setEnd(texts.currentNode, index + 1);
+					const {left} = range.getBoundingClientRect();
+					if (left <= last) throw new Error("a digit is drawn out of order in " + value.textContent);
+					last = left, digits++;
+				}
+			}
+			if (!digits) throw new Error("no number is drawn");
+		}`)
+}

@@ -76,10 +76,9 @@ const panels = {
         : [s.phase, !s.quorum ? "no quorum" : !s.caught_up && "catching up", s.full && "disk full", `${count(s.segments)} segments`, s.detail]
           .filter(Boolean).join(", "),
     ];
-    const gateway = (g) => [
-      dot(g.reachable ? "good" : "bad", g.name),
-      g.reachable ? "serving" : "unreachable",
-    ];
+    const gateway = (g) =>
+      !g.reachable ? [dot("bad", g.name), "unreachable"]
+        : status.nodes.some((n) => n.name === g.name && n.refusing) ? [dot("bad", g.name), "refusing work"] : [dot("good", g.name), "serving"];
     const scheduler = status.scheduler ? [dot("good", status.scheduler), "the scheduler"] : [dot("bad", "scheduler"), "none is elected"];
     const sealers = [dot(status.sealers ? "good" : "bad", "sealers"), `${status.sealers} live`];
     const prover = (p) =>

@@ -99,9 +99,12 @@ function show({ tone, heading, meaning, detail, facts, warnings = [], soundness 
   (isTyping ? title : $("verdict")).scrollIntoView({ block: "nearest" });
 }
 
+// isolated keeps each quoted name apart, since one that is written from right to left would reorder the numbers beside it.
+const isolated = (text) => text.split(/("(?:[^"\\]|\\.)*")/).map((part, i) => (i % 2 ? html("bdi", {}, part) : part));
+
 function list(facts) {
   const note = (text) => html("div", { class: "quiet small" }, text);
-  const rows = (name, label, draw) => facts.filter((fact) => fact.name === name).map(({ value }) => [html("dt", {}, label), html("dd", {}, draw(value))]);
+  const rows = (name, label, draw) => facts.filter((fact) => fact.name === name).map(({ value }) => [html("dt", {}, label), html("dd", {}, draw(isolated(value)))]);
   return html("dl", {},
     rows("output", "Output", (value) => html("strong", { class: "score" }, value)),
     rows("reasons", "Top reasons", (value) => [value, note("Each has raised the raw score by so much. The names are the model's publisher's.")]),

@@ -44,6 +44,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/rates"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/requests"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/spending"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/status"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/transparency"
@@ -82,6 +83,7 @@ type gateway struct {
 
 	addressesFile string // of those that the tenants have called from
 	stopwatch     stopwatch
+	spending      spending.Meter
 	outcomes      retention.Probe
 
 	// stopping is closed to end the waits that can go on elsewhere, and stopped to end the rest.

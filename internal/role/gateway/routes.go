@@ -24,6 +24,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/pages"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/requests"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/spending"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/status"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/transparency"
@@ -59,6 +60,17 @@ type route struct {
 	method, path string
 	access       access
 	handle       func(*call.Call) error
+}
+
+// spending says who pays for a call that has ended with an error, or nil.
+func (rt route) spending(err error) spending.Kind {
+	switch {
+	case err != nil || !slices.Equal(rt.access, tenants):
+		return spending.Free
+	case rt.method == http.MethodPut || strings.HasSuffix(rt.path, "/infer") || rt.path == grpcInferPath:
+		return spending.Submitting
+	}
+	return spending.Serving
 }
 
 // handlers are the groups of calls. None of them knows of another.
@@ -234,7 +246,9 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 		c := g.newCall(w, r)
 		defer c.Release()
 		c.TakeTurn = func(cost time.Duration) { edge.TakeTurn(r, c.Tenant, cost) }
+		c.Tab = g.spending.Open()
 		err := g.enter(c, rt)
+		defer func() { c.Tab.Close(rt.spending(err)) }()
 		if err == nil && rt.access != nil && span.IsRecording() { // a stranger's is never ended, and so never sent
 			defer func() {
 				span.SetAttributes(attribute.String("sliceproof.tenant", c.Tenant), attribute.Int("http.response.status_code", c.Status))

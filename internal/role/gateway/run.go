@@ -37,6 +37,7 @@ func run(ctx context.Context, n connect.Node, log *slog.Logger) error {
 
 	scheduler := remote.New(credentials, credentials.Schedulers)
 	g := newGateway(config, credentials, n.Stores, n.Clock, scheduler, n.Registry, log)
+	scheduler.Share = g.spending.Share
 	if database, ok := n.Stores.(*external.Store); ok {
 		g.handlers.log.Log.Consult(database)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,14 +16,15 @@ import (
 )
 
 // A node can't say which batch it spent its processor time on: tasks share a prover, and collecting garbage, copying stalled tasks
-// and serving calls belong to no task. So every node reports all of its time, which goes into one pool. Each batch that is sealed
+// and serving calls belong to no task. So every node reports its time, which goes into one pool. Each batch that is sealed
 // takes from the pool its share of the work that has been done and not yet billed. The bills then add up to the processes' own time.
+// Gateways leave out their refusals, and sealers their imports, since the wrong tenant would pay for those.
 
 const (
 	// While nothing is being worked for, the pool fades over idleFades. So the first request of the morning does not pay for the night.
 	idleFades = time.Minute
 	// A result is served after its batch has been billed, and the next tenant must not pay for that. So each result pays servingSeconds
-	// in advance, and the pool owes that until the gateways report it.
+	// in advance, and the pool owes that until the gateways report it. Any serving beyond that is nobody's.
 	servingSeconds = 100e-6
 	// A prover may report at once what its cores could have spent in reportSpan.
 	reportSpan = 10 * time.Second
@@ -32,6 +34,10 @@ const (
 type bill struct {
 	mu      sync.Mutex
 	seconds float64
+	// prepaid is what recent results have paid for serving that the gateways have yet to report.
+	prepaid float64
+	// settled says that a tenant's batch has been charged since the last trial, or the term's start. Until then idle time is spent on warming up.
+	settled bool
 	// totals is what each trusted node last said that its process has used.
 	totals  map[string]float64
 	provers map[string]allowance
@@ -50,13 +56,26 @@ func newBill() *bill { return &bill{totals: map[string]float64{}, provers: map[s
 func (b *bill) hearTotal(node string, total float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	last, known := b.totals[node]
+	b.seconds += b.growth(node, total)
+}
+
+// hearServing is hearTotal for the time that a gateway has spent on serving.
+func (b *bill) hearServing(node string, total float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	covered := min(b.growth(node+" serving", total), b.prepaid)
+	b.seconds, b.prepaid = b.seconds+covered, b.prepaid-covered
+}
+
+func (b *bill) growth(counter string, total float64) (seconds float64) {
+	last, known := b.totals[counter]
 	if known && total >= last {
-		b.seconds += total - last
+		seconds = total - last
 	}
 	if total >= last || total < last/2 {
-		b.totals[node] = total
+		b.totals[counter] = total
 	}
+	return seconds
 }
 
 // hearProver takes what a prover says that it has spent since it last said so. It is believed only as far as so many cores could have.
@@ -77,7 +96,9 @@ func (b *bill) charge(shares []float64, results []int) (costs []time.Duration) {
 	for i, share := range shares {
 		cost := max(0, share*pool+servingSeconds*float64(results[i]))
 		costs, b.seconds = append(costs, time.Duration(cost*float64(time.Second))), b.seconds-cost
+		b.prepaid += servingSeconds * float64(results[i])
 	}
+	b.settled = !slices.Contains(results, 0)
 	return costs
 }
 
@@ -85,8 +106,11 @@ func (b *bill) charge(shares []float64, results []int) (costs []time.Duration) {
 func (b *bill) passSecond(now time.Time, idle bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if idle {
-		b.seconds *= math.Exp(-1 / idleFades.Seconds())
+	fading := math.Exp(-1 / idleFades.Seconds())
+	if b.prepaid *= fading; idle && !b.settled {
+		b.seconds = 0
+	} else if idle {
+		b.seconds *= fading
 	}
 	maps.DeleteFunc(b.provers, func(_ string, a allowance) bool { return now.Sub(a.at) > reportSpan })
 }

@@ -32,6 +32,7 @@ func TestAProverBillsNoMoreThanItsCoresCouldSpend(t *testing.T) {
 
 func TestNobodyPaysForAnIdleNight(t *testing.T) {
 	b, now := newBill(), time.Now()
+	b.charge([]float64{1}, []int{1})
 	for second := range 8 * 3600 {
 		b.hearTotal("gateway-1", 0.1*float64(second))
 		b.passSecond(now, true)
@@ -43,10 +44,22 @@ func TestNobodyPaysForAnIdleNight(t *testing.T) {
 
 func TestTheNextTenantDoesNotPayForServingAJob(t *testing.T) {
 	b := newBill()
-	b.hearTotal("gateway-1", 0)
+	b.hearServing("gateway-1", 0)
 	job := b.charge([]float64{1}, []int{100_000})[0]
-	b.hearTotal("gateway-1", 100_000*servingSeconds)
+	b.hearServing("gateway-1", 5*100_000*servingSeconds) // since it is downloaded again and again
 	if next := b.charge([]float64{1}, []int{1})[0]; job.Round(time.Second) != 10*time.Second || next > time.Millisecond {
 		t.Errorf("the job pays %v, and the next request %v", job, next)
+	}
+}
+
+func TestNobodyPaysForWarmingUp(t *testing.T) {
+	b, now := newBill(), time.Now()
+	for _, after := range []string{"the start", "a trial"} {
+		b.hearProver(now, "prover "+after, 2*time.Second, 4)
+		b.passSecond(now, true)
+		if cost := b.charge([]float64{1}, []int{1})[0]; cost > time.Millisecond {
+			t.Errorf("after %s the first request pays %v", after, cost)
+		}
+		b.charge([]float64{1}, []int{0})
 	}
 }

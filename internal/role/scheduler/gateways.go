@@ -26,6 +26,7 @@ import (
 func (t *term) grant(_ context.Context, from pki.Identity, request *remote.GrantRequest) (*remote.GrantReply, error) {
 	var reply remote.GrantReply
 	t.bill.hearTotal(from.Name, request.CoreSeconds)
+	t.bill.hearServing(from.Name, request.ServingSeconds)
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, asked := range request.Models {
 			t.library.version(asked.Model)

@@ -67,6 +67,8 @@ func (n *node) importModel(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer n.importing.Release(1)
+	n.spending.beginImport()
+	defer n.spending.endImport()
 	shelf := model.NewShelf(n.heldBytes())
 	defer shelf.Close()
 	m, manifest, err := n.compile(r, card, upload, shelf)

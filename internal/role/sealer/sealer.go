@@ -23,7 +23,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
-	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
@@ -47,6 +46,7 @@ type node struct {
 	// holding is held while an upload is.
 	holding      *semaphore.Weighted
 	calls, seals atomic.Int32 // in progress
+	spending     spending
 	// heard is when a scheduler last took an offer, in Unix nanoseconds.
 	heard atomic.Int64
 }
@@ -108,7 +108,7 @@ func (n *node) handler() http.Handler {
 // offer greets the schedulers until ctx ends.
 func (n *node) offer(ctx context.Context, slots int) {
 	proverapi.Greet(ctx, n.credentials.Schedulers, func(ctx context.Context, scheduler cluster.Peer) {
-		offer := sealerapi.Offer{Addr: n.config.Addr, Slots: slots, CoreSeconds: telemetry.CoreSeconds()}
+		offer := sealerapi.Offer{Addr: n.config.Addr, Slots: slots, CoreSeconds: n.spending.billed()}
 		if _, err := sealerapi.OfferCall.Call(ctx, n.credentials, scheduler, &offer); err == nil {
 			n.heard.Store(time.Now().UnixNano())
 		}

@@ -4,6 +4,7 @@ package verdict
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,7 @@ type Finding struct {
 
 var (
 	verified = Finding{Verified, "good", "Verified", "The model with your commitment gave this result for this request."}
+	marked   = Finding{Verified, "warn", "Verified, but the result may mean nothing", verified.Meaning}
 	unpinned = Finding{Unpinned, "warn", "Not yet verified: which model should it be?",
 		"The proof holds for the model that the receipt itself names. Anyone can make such a receipt, with a model of their own. Enter the commitment that you expect."}
 
@@ -90,6 +92,9 @@ func accept(r *receipt.Result, logged *logproof.Logged, witnessedAt time.Time) V
 		if warning := mark.Warning(r.ID, r.Saturated); warning != "" {
 			v.Warnings = append(v.Warnings, warning)
 		}
+	}
+	if slices.ContainsFunc(r.Outputs, func(t receipt.Tensor) bool { return slices.ContainsFunc(t.Data, math.IsNaN) }) || v.Warnings != nil {
+		v.Finding = marked
 	}
 	if logged != nil {
 		v.Facts = append(v.Facts, Fact{"logged", fmt.Sprintf("at %s, as entry %d of %s", logged.Time.Format(time.RFC3339), logged.Segment, logged.Checkpoint.Origin)})

@@ -29,3 +29,19 @@ func TestNoValueOrNameIsShownAsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAResultThatMayMeanNothingIsNotGreen(t *testing.T) {
+	score := func(value float64) []receipt.Tensor {
+		return []receipt.Tensor{{Datatype: "FP32", Data: []float64{value}}}
+	}
+	for want, results := range map[string][]receipt.Result{
+		"good": {{Outputs: score(0.5)}},
+		"warn": {{Outputs: score(math.NaN())}, {Outputs: score(0.5), Saturated: receipt.Saturations{receipt.Activation}}},
+	} {
+		for _, r := range results {
+			if v := accept(&r, nil, time.Time{}); v.Tone != want || v.Kind != Verified {
+				t.Errorf("%+v is %+v", r, v.Finding)
+			}
+		}
+	}
+}

@@ -154,6 +154,7 @@ func (b *steadyBody) Read(p []byte) (int, error) {
 	}
 	n, err := b.c.R.Body.Read(p)
 	b.read += n
+	b.c.Tab.Moved(n)
 	if b.left = (time.Time{}); err == nil {
 		b.left = time.Now()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/spending"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 )
 
@@ -35,6 +36,9 @@ type Call struct {
 
 	query Query
 	end   func() // of a context that lingers, if not nil
+
+	// Tab counts the bytes of the body and the answer. It may be nil.
+	Tab *spending.Tab
 
 	// TakeTurn, if not nil, waits for the tenant's turn at work that the bytes on the wire have not paid for.
 	TakeTurn func(cost time.Duration)

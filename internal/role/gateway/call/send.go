@@ -60,6 +60,7 @@ func (c *Call) allowWriting() {
 
 // writeSteps has the deadline follow progress. An answer that was cut short would only be asked for again.
 func (c *Call) writeSteps(data []byte) error {
+	c.Tab.Moved(len(data))
 	for step := range slices.Chunk(data, limit.WriteStep) {
 		if _, err := c.W.Write(step); err != nil {
 			return err

@@ -54,6 +54,10 @@ func (h *Handler) ask(ctx context.Context, m cluster.Member, n *api.Node) {
 	if d, err := rpc.DescribeCall.Call(ctx, h.Credentials, peer, &struct{}{}); err == nil {
 		n.Zone, n.Release, n.Up = d.Zone, d.Release, true
 	}
+	if n.Up && m.Role() == cluster.Gateway {
+		ready, err := readyCall.Call(ctx, h.Credentials, peer, &struct{}{})
+		n.Refusing = err == nil && !*ready
+	}
 }
 
 func (h *Handler) liveProvers(ctx context.Context) []report.ProverView {

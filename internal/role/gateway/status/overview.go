@@ -34,8 +34,12 @@ var activityCall = rpc.Method[time.Time, metrics.Activity]{
 	Path: "/gateway/activity", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 4 << 20,
 }
 
+// readyCall is Ready.
+var readyCall = rpc.Method[struct{}, bool]{Path: "/gateway/ready", Callers: []cluster.Role{cluster.Gateway}}
+
 // Handle answers the other gateways.
 func (h *Handler) Handle(mux *http.ServeMux) {
+	readyCall.Handle(mux, func(ctx context.Context, _ pki.Identity, _ *struct{}) (*bool, error) { return new(h.Ready(ctx)), nil })
 	activityCall.Handle(mux, func(_ context.Context, _ pki.Identity, now *time.Time) (*metrics.Activity, error) {
 		return h.Activity(*now), nil
 	})

@@ -45,6 +45,11 @@ func warnings(s api.Status, now time.Time) []api.Warning {
 		add(store.Name, storeTrouble(store))
 	}
 	add("nodes", downNodes(s))
+	for _, n := range s.Nodes {
+		if n.Refusing && s.Ready && n.Name != s.Gateway { // or else the others have this gateway's trouble
+			add(n.Name, "it can take no work, so ask it for its status")
+		}
+	}
 	for _, r := range s.Refused {
 		add("refused", fmt.Sprintf("%v: %s", r.Version, r.Why))
 	}

@@ -27,8 +27,8 @@ var ErrTrial = &rpc.Error{Code: "trial", Message: "the trial batch could not be 
 // A GrantRequest lists the models that clients have asked for since the last.
 type GrantRequest struct {
 	Models []Asked
-	// CoreSeconds is the processor time that the gateway's process has used, for the tenants' bills.
-	CoreSeconds float64
+	// These are the processor time that the gateway has used to take work, and to serve its outcomes, for the tenants' bills.
+	CoreSeconds, ServingSeconds float64
 }
 
 // Asked is one of those models, and how many lone requests for it the gateway had no room for.

@@ -31,6 +31,9 @@ const (
 
 // A Client is one gateway's link to the schedulers. It is safe for concurrent use.
 type Client struct {
+	// Share gives the parts of the process's core-seconds that a GrantRequest has. It may be nil, or be set before Run.
+	Share func(process float64) (submitting, serving float64)
+
 	credentials *rpc.Credentials
 	schedulers  proverapi.Schedulers
 	finder      proverapi.Finder
@@ -184,7 +187,10 @@ func (c *Client) renewGrants(ctx context.Context) {
 func (c *Client) renew(ctx context.Context, scheduler cluster.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request := GrantRequest{CoreSeconds: telemetry.CoreSeconds()}
+	var request GrantRequest
+	if c.Share != nil {
+		request.CoreSeconds, request.ServingSeconds = c.Share(telemetry.CoreSeconds())
+	}
 	c.mu.Lock()
 	for asked, refused := range c.wanted {
 		request.Models = append(request.Models, Asked{asked.Model, asked.Length, refused})
