@@ -51,6 +51,11 @@ func (r *restoration) settleTerms(ctx context.Context) (err error) {
 	if err := r.checkLast(ctx); err != nil {
 		return err
 	}
+	if !r.isOwn() {
+		if err := r.checkSettings(decides); err != nil {
+			return err
+		}
+	}
 	remembered, err := access.Remembered(r.Dir, r.held)
 	if err != nil && !r.AcceptLoss {
 		return fmt.Errorf("%w; or to do without its list of revocations, add --accept-loss", err)
@@ -70,9 +75,6 @@ func (r *restoration) settleTerms(ctx context.Context) (err error) {
 	}
 	if decides && !r.isOwn() {
 		if r.Issued, r.unkept, err = access.Carry(r.Dir, r.held, r.Since, r.KeepTokens); err != nil {
-			return err
-		}
-		if err := r.keepSettings(); err != nil {
 			return err
 		}
 	}
@@ -181,11 +183,11 @@ func (r *restoration) fitKeys(ctx context.Context) error {
 	})
 }
 
-// keepSettings says what a new cluster will not get of a backup's cluster. It starts no deletion that nobody has asked for,
+// checkSettings says what a new cluster will not get of a backup's cluster. It starts no deletion that nobody has asked for,
 // since the retention may have been lengthened after the backup.
-func (r *restoration) keepSettings() error {
-	own, old, err := access.KeepRetention(r.Dir, r.held)
-	if err != nil {
+func (r *restoration) checkSettings(inOperatorsFolder bool) error {
+	own, old, err := access.CheckRetention(r.Dir, r.held)
+	if err != nil || !inOperatorsFolder {
 		return err
 	}
 	describe := func(retention time.Duration) string {

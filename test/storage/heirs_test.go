@@ -147,15 +147,22 @@ func TestANewClusterKeepsTheSettings(t *testing.T) {
 			stale := strings.Replace(string(e2e.Must(os.ReadFile(node.Config))), "61320h", "24h", 1)
 			e2e.Check(t, os.WriteFile(node.Config, []byte(stale), 0o600))
 		}
-		heir(t, old, "beside", "--from cluster --stores 1")
-		check("beside", 2555*day)
+		beside := heir(t, old, "beside", "--from cluster", storage("beside"))
 		e2e.Check(t, old.Close())
+		beside.Run(t, 0, nil, "restore backup --accept-loss --dir beside")
+		check("beside", 2555*day)
 		for folder, c := range map[string]struct {
 			flags string
 			want  time.Duration
-		}{"inherited": {"", 2555 * day}, "chosen": {"--retention 30d", 30 * day}, "none": {"--retention 0", 0}} {
+		}{"chosen": {"--retention 30d", 30 * day}, "none": {"--retention 0", 0}} {
 			heir(t, old, folder, "--from cluster", storage(folder), c.flags).Run(t, 0, nil, "restore backup --accept-loss --dir", folder)
 			check(folder, c.want)
+		}
+		if len(old.Nodes(cluster.Store)) > 0 { // which are off, so that init has only the folder
+			stale := heir(t, old, "stale", "--from cluster --stores 1")
+			for _, where := range []string{"", "--for-hosts"} {
+				stale.Refused(t, "with --retention 61320h", "restore backup --accept-loss --dir stale", where)
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -51,26 +52,21 @@ func RecallRetention(ctx context.Context, l *deploy.Layout, inFolder time.Durati
 	return longest
 }
 
-// KeepRetention is for a new cluster that takes another's backup. It lengthens a retention that init took from the old folder,
-// if the backup's is longer. It returns the new cluster's retention, and the backup's if that is known.
-func KeepRetention(dir string, backup *store.Contents) (own, old time.Duration, _ error) {
-	settings := retention.BackedUp(backup)
-	err := deploy.Edit(dir, func(l *deploy.Layout) error {
-		own = l.Settings().Retention
-		if old = settings.Longest(own); !l.RetentionIsInherited {
-			return nil
-		}
-		longest := retention.Settings{}
-		for _, n := range l.Nodes {
-			if n.Role == cluster.Gateway || n.Role == cluster.Scheduler {
-				longest[n.Name] = old
-			}
-		}
-		_, err := writeRetentions(l, longest, "")
-		own = l.Settings().Retention
-		return err
-	})
-	return own, old, err
+// CheckRetention refuses another cluster's backup if the one in dir would delete what that kept, by a retention that nobody has chosen.
+// The nodes' folders may be on their hosts already, so it can't be mended here.
+// It returns the retention that the folder's nodes have, and the backup's if that is known.
+func CheckRetention(dir string, backup *store.Contents) (own, old time.Duration, _ error) {
+	l, err := loadIfAny(dir)
+	if err != nil {
+		return 0, 0, err
+	}
+	own, inherited := l.Settings().Retention, l.InheritedRetention.Duration
+	declared := retention.BackedUp(backup)
+	if longest := declared.Longest(inherited); inherited > 0 && (longest == 0 || longest > inherited) {
+		return 0, 0, fmt.Errorf("init took the retention %v from the old folder, but the backup's cluster kept its outcomes longer: "+
+			"lay the new cluster out again, with --retention %v", inherited, longest)
+	}
+	return own, declared.Longest(own), nil
 }
 
 // rosterOf leaves one node out.

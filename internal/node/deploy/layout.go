@@ -112,8 +112,8 @@ type Layout struct {
 	From string `json:"from,omitempty"`
 	// Forebears are that cluster and its own Forebears, oldest first.
 	Forebears []Forebear `json:"forebears,omitempty"`
-	// RetentionIsInherited is as in Plan. A restore then lengthens the retention to that of its backup.
-	RetentionIsInherited bool `json:"retention_is_inherited,omitempty"`
+	// InheritedRetention is the one that was taken from that cluster, unless the operator chose one.
+	InheritedRetention cluster.Duration `json:"inherited_retention,omitzero"`
 
 	// Dir is the folder into which the paths lead. CopyOf lists those that it was moved or copied from, until Adopt.
 	Dir    string   `json:"dir"`
@@ -277,7 +277,9 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if p.From != nil {
 		marker, l.RetiredMasterKeys, l.Revoked = cluster.AwaitingMarker, p.From.RetiredMasterKeys, p.FromErasures
 		l.From, l.Erased, l.Limits, l.RetiredLogKeys = p.From.Dir, p.From.Erased, p.From.Limits, strings.Split(p.From.LogKeys(), ",")
-		l.Forebears, l.RetentionIsInherited = p.From.Forebears, p.RetentionIsInherited
+		if l.Forebears = p.From.Forebears; p.RetentionIsInherited {
+			l.InheritedRetention.Duration = p.Retention
+		}
 	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l, p.MasterKeys)
 	if err != nil {

@@ -82,17 +82,20 @@ func Loosens(known *store.Tokens, change store.Tokens) bool {
 	return false
 }
 
+// nobody stands in a list that allows no tenant or model, since an empty one allows all. No name can be like it.
+const nobody = "(none)"
+
 // Tighten returns the change that takes the place of each later limit that Loosens the known ones. It allows only what both allow.
 // Its serial numbers pass the later ones, so no copy of those can come back.
 func Tighten(known *store.Tokens, later store.Tokens) store.Tokens {
 	lower := func(now, next int) int { return cmp.Or(min(now, next), now, next) }
-	common := func(now, next []string) []string { // No list can allow nobody, since an empty one allows all.
-		if len(now) == 0 {
-			return next
+	common := func(now, next []string) []string {
+		if len(now) == 0 || len(next) == 0 {
+			return slices.Concat(now, next)
 		} else if both := slices.DeleteFunc(slices.Clone(now), func(name string) bool { return !slices.Contains(next, name) }); len(both) > 0 {
 			return both
 		}
-		return now
+		return []string{nobody}
 	}
 	tighter := map[string]store.Limits{}
 	for key, next := range later.Beyond(*known).Limits {

@@ -12,7 +12,7 @@ func TestTightenedLimitsAllowOnlyWhatBothDo(t *testing.T) {
 		"one up and one down":   {store.Limits{Rate: 5, LiveRate: 5}, store.Limits{Rate: 9, LiveRate: 2}, store.Limits{Rate: 5, LiveRate: 2}},
 		"a new list, and more":  {store.Limits{Rate: 5}, store.Limits{Rate: 9, Models: []string{"a"}}, store.Limits{Rate: 5, Models: []string{"a"}}},
 		"a tenant is exchanged": {store.Limits{Tenants: []string{"a", "b"}}, store.Limits{Tenants: []string{"b", "c"}}, store.Limits{Tenants: []string{"b"}}},
-		"all are exchanged":     {store.Limits{Tenants: []string{"a"}}, store.Limits{Tenants: []string{"c"}}, store.Limits{Tenants: []string{"a"}}},
+		"all are exchanged":     {store.Limits{Tenants: []string{"a"}}, store.Limits{Tenants: []string{"c"}}, store.Limits{Tenants: []string{nobody}}},
 		"it only restricts":     {store.Limits{Rate: 5}, store.Limits{Rate: 2}, store.Limits{Rate: 2}},
 	} {
 		c.before.Serial, c.later.Serial = 10, 20

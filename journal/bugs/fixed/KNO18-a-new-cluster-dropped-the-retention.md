@@ -7,7 +7,7 @@
 **Cause.** Only flags set those.
 
 **Fix.** `init --from` takes the retention, the deadline, the target and the limits on provers, unless a flag names others. `--retention 0` keeps everything.
-A retention that is too short would delete outcomes, and the folder may be out of date. So `init` believes what the old nodes have declared, and `restore` lengthens an inherited retention to the one in its backup.
+A retention that is too short would delete outcomes, and the folder may be out of date. So `init` believes what the old nodes have declared, and `restore` refuses if an inherited retention is shorter than the one in its backup ([FXA1](FXA1-an-inherited-retention-deleted-results.md)).
 
 Without `--from`, `restore` only warns, and names the backup's retention. We chose not to set it: it may have been lengthened after the backup, and an old backup that is restored for an examiner would be emptied at once.
 
