@@ -12,19 +12,19 @@ on top of the old state, and that log beats every newer disk for good. [STO1](bu
 | Name a state by the position of its last promise | Stores that have gone back use terms again |
 | Compare the states' contents, as a restore does | Exact, but it reads the archives, and each recovery would carry every open request |
 | A hash chain of the promises | A state could name itself, but could not tell whether it had passed through another's name without keeping every link |
-| **A count, and a random run for each restart** | Chosen. Histories part only at a restart, so a state needs one number for each run in which it promised anything |
+| **A count, and a random branch for each restart** | Chosen. Histories part only at a restart, so a state needs one number for each branch in which it promised anything |
 
 The reports also proposed to set aside any state that knows more than its replacement. We refuse to replace it instead. A folder that is set aside holds inputs and keys that no erasure reaches,
 and somebody must know to put it back. A log's uncommitted tail is not set aside either, since every crash of a leader leaves one.
 
-The gateways' marks now carry the run too. That made the comparison of the archives' heads idle, and closed a hole: stores that had gone back, and had then made as many *other* acceptances, passed for sound.
+The gateways' marks now carry the branch too. That made the comparison of the archives' heads idle, and closed a hole: stores that had gone back, and had then made as many *other* acceptances, passed for sound.
 
 ## The argument
 
 [`rollback.go`](../internal/storage/store/builtin/recovery/rollback.go) has the rules. These are the steps that a reader should check.
 
 1. **A point names one history.** Two logs can hold different committed entries only after a majority have stopped voting and come back with less. No store proposes a client's command until it has committed a
-   Barrier with a fresh random run. So the first promise after the parting is in a run that the other history lacks. The exception is what a store commits again before its Barrier, from an archive or its copy of the keyring. Those were promises of the other history already.
+   Barrier with a fresh random branch. So the first promise after the parting is in a branch that the other history lacks. The exception is what a store commits again before its Barrier, from an archive or its copy of the keyring. Those were promises of the other history already.
 2. **The new rules do nothing while most disks are current.** A proven point was committed. The best log then has every commit, so it has the point, and rule 1 applies. Voters with a quorum have it too, so nobody stops them.
    A Stop exists only after a rollback. So the older models, which assume a current majority, still cover all that happens under that assumption.
 3. **An overruling loses no promise of either side.** The chosen log has every proven point, and the last point of the log that Raft prefers, applied or not. That log has all that its own history committed.
@@ -44,5 +44,5 @@ That takes a rollback of a majority, and a loss of power or a crash in the milli
 
 `rollback_test.go` runs the real `Recovery` on three and four stores. Any set of disks may be swapped for old ones and put back. Any majority may commit while the other links are cut, and a recovery may be cut off after one start.
 Five flaws each leave one rule out, and the search finds a loss for each. With Raft's order alone it finds STO1 in seven steps. Three stores take 315,128 states. `-deep` adds three budgets of 21 million states, two of them with four stores, and passed.
-The model takes each commit and each recovery as one step, and gives each promise a run of its own. `TestAStateHasJustThePointsThatItHasPassed` checks the real runs.
+The model takes each commit and each recovery as one step, and gives each promise a branch of its own. `TestAStateHasJustThePointsThatItHasPassed` checks the real branches.
 The model was written after the rules, and not before them.

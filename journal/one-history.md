@@ -87,6 +87,6 @@ A review of 0.3.0 proposed a lease in a shared bucket, to fence the old copy (KN
 |---|---|
 | A lease that the stores must hold in order to serve | It is a cure. But an outage of the bucket would then stop all new work, which today needs no bucket. If the stores serve on while the bucket is silent, the argument above holds again: the old copy can't tell that from being cut off |
 | A marker of each incarnation, which stops an older one when it is seen | It shortens the overlap, and only with a cold bucket. But the copy that was made last always wins, so a rehearsal of a restore would stop the real cluster. It does nothing for a copy of the disks, which has the same incarnation |
-| **Make every meeting of the copies count** | Built. Copies of the disks have one incarnation, and a gateway that met both noticed only if their counts or their logs differed. Each copy's restart now begins [a run of its own](disks-that-go-back.md), so a gateway, a store or a backup that has seen one copy's promise stops the other |
+| **Make every meeting of the copies count** | Built. Copies of the disks have one incarnation, and a gateway that met both noticed only if their counts or their logs differed. Each copy's restart now begins [a branch of its own](disks-that-go-back.md), so a gateway, a store or a backup that has seen one copy's promise stops the other |
 
 Copies that never meet remain a limit, and `TestACopyOfAClusterGivesNoIDASecondOutcome` is still expected to fail.

@@ -60,8 +60,8 @@ type Contents struct {
 	// Term and Index order the instants of one incarnation, and Promises counts the changes that had been confirmed by this one.
 	// Only Includes can show that one follows another, since stores that all go back to old disks count again from there.
 	Term, Index, Promises uint64
-	// Run is that of a Mark.
-	Run uint64
+	// Branch is that of a Mark.
+	Branch uint64
 	// Taken is when a backup of them began.
 	Taken time.Time
 	// FirstTokens has the tenant of each token that the cluster was laid out with, by the token's hash. No ledger has those, but a backup may.

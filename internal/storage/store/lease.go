@@ -38,9 +38,9 @@ type Mark struct {
 	Incarnation Incarnation
 	// Changes grows with each acceptance, publication, switch and change of tokens.
 	Changes uint64
-	// Run tells the built-in stores' changes from as many others, which stores that had gone back have made.
-	Run  uint64 `cbor:",omitempty" json:",omitempty"`
-	Head Head
+	// Branch tells the built-in stores' changes from as many others, which stores that had gone back have made.
+	Branch uint64 `cbor:",omitempty" json:",omitempty"`
+	Head   Head
 }
 
 // Later returns whichever of two marks is the later. Of two incarnations with one counter, that is the other's.

@@ -192,7 +192,7 @@ func (m *Manifest) nameState(path string) (err error) {
 func (m *Manifest) ledgers() ([]*store.Contents, error) {
 	// The manifest shows this much even if its state is lost.
 	held := []*store.Contents{{Cluster: m.Incarnation.Cluster, Promises: m.Meta.Promises, Head: m.Inventory.Head, Files: m.Inventory.Files}}
-	held[0].Incarnation, held[0].Run = store.Incarnation{Counter: m.Incarnation.Counter, ID: m.Incarnation.Value}, m.Meta.Run
+	held[0].Incarnation, held[0].Branch = store.Incarnation{Counter: m.Incarnation.Counter, ID: m.Incarnation.Value}, m.Meta.Branch
 	for _, path := range statesIn(m.dir) {
 		if earlier, err := readState(path, false); unreadable(err) {
 			return nil, err

@@ -76,7 +76,7 @@ func (r Running) contentsOf(ctx context.Context, peer cluster.Peer) (*store.Cont
 func (r Running) StopIfLacking(ctx context.Context, earlier *store.Contents) (err error) {
 	knock := &member.Knock{
 		Name: "a backup", Incarnation: recovery.Incarnation{Counter: earlier.Incarnation.Counter, Value: earlier.Incarnation.ID},
-		Committed: recovery.Point{Run: earlier.Run, Promises: earlier.Promises}, Restart: earlier.Run,
+		Committed: recovery.Point{Branch: earlier.Branch, Promises: earlier.Promises}, Restart: earlier.Branch,
 	}
 	for _, peer := range r.credentials.Stores() {
 		var reply *member.KnockReply

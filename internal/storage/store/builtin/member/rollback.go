@@ -49,7 +49,7 @@ func (m *Member) Admit(ctx context.Context, k Knock) (KnockReply, error) {
 func (m *Member) StopIfLacking(ctx context.Context, v *voter.Voter, node string, seen recovery.Point) (lacking bool, _ error) {
 	for synced := false; ; synced = true {
 		own := v.Machine().Meta().Point()
-		if seen.Run == own.Run && seen.Promises <= own.Promises { // as nearly always, which needs no read
+		if seen.Branch == own.Branch && seen.Promises <= own.Promises { // as nearly always, which needs no read
 			return false, nil
 		}
 		if has, err := voter.Read(v, func(view *state.View) (bool, error) { return view.Has(seen) }); has || err != nil {

@@ -78,7 +78,7 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	}
 	barrier := &state.Barrier{}
 	if self := m.Peers.Self; v.Machine().Meta().OnlyOurs() {
-		barrier.Run, barrier.Voted[self] = uint64(freshNonce()), m.Peers.Generations()[self]
+		barrier.Branch, barrier.Voted[self] = uint64(freshNonce()), m.Peers.Generations()[self]
 	}
 	_, err := v.Propose(ctx, state.Command{Barrier: barrier})
 	return err

@@ -19,22 +19,22 @@ package recovery
 // A store's word proves nothing against a log that has had no other restart since. Their histories can't have parted, so one of the two states
 // is wrong, as after an error of the memory. Copying that state could spread the error, so the stores' digests must decide.
 //
-// docs/design/recovery.md has the argument, and rollback_test.go the model.
+// docs/design/recovery.md and journal/disks-that-go-back.md have the argument, and rollback_test.go the model.
 
 import "errors"
 
 // A Point names a state by the promises that it has made.
 //
 // A count alone would not do, since stores that have gone back count on from where they were. But they can do so only after they have all
-// restarted, and each store commits a random number before it answers. That begins a new run. So within one run, there is only one history.
+// restarted, and each store commits a random number before it answers. That begins a new branch. So within one branch, there is only one history.
 type Point struct {
-	Run      uint64 // in which the last promise was made
-	Promises uint64 // in all runs
+	Branch   uint64 // in which the last promise was made
+	Promises uint64 // in all branches
 }
 
 // A History is what a log says of the promises that it has made, or will have made once all of it is applied.
 type History struct {
-	// Ends has, for each run with a promise, the count of promises when that run ended, or when the log does.
+	// Ends has, for each branch with a promise, the count of promises when that branch ended, or when the log does.
 	Ends map[uint64]uint64
 	// Committed is the last point that the store knows to be committed. Last is that of the log's end.
 	Committed, Last Point
@@ -45,7 +45,7 @@ type History struct {
 }
 
 // Has reports whether the history has made every promise up to a point. Every history has the zero Point.
-func (h History) Has(p Point) bool { return p.Promises <= h.Ends[p.Run] }
+func (h History) Has(p Point) bool { return p.Promises <= h.Ends[p.Branch] }
 
 // Outdoes reports whether a store must hold a recovery, and not join the voters. lacking says that their state lacks this history's
 // Committed, and missed is what they have been stopped for.

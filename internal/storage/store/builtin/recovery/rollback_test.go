@@ -71,7 +71,7 @@ func (l log) missed() int8 {
 
 func (d shelvedDisk) committed() Set { return d.log.prefix(d.applied).ids() }
 
-// point gives each promise a run of its own. Package state tests that the real runs tell histories apart as well.
+// point gives each promise a branch of its own. Package state tests that the real branches tell histories apart as well.
 func (w *shelvedWorld) point(ids Set) Point {
 	last := max(bits.Len8(uint8(ids))-1, 0)
 	return Point{uint64(last), uint64(w.counts[last])}
@@ -157,7 +157,7 @@ func (w *shelvedWorld) join(i int) bool {
 	if w.voting.Has(i) || !spend(&w.left.joins) {
 		return false
 	}
-	last := int8(w.point(w.disks[i].committed()).Run)
+	last := int8(w.point(w.disks[i].committed()).Branch)
 	restarted := w.history(w.disks[i]).Restart != w.history(w.latest(w.voting)).Restart
 	if w.flaw != noKnock && restarted && w.show(w.voting, last) {
 		return true

@@ -113,7 +113,7 @@ func (s *server) checkMark(ctx context.Context, gateway string, seen store.Mark)
 		}
 		switch own := s.markOf(v.Machine().Meta()); {
 		case seen.Incarnation == own.Incarnation:
-			return s.member.StopIfLacking(ctx, v, gateway, recovery.Point{Run: seen.Run, Promises: seen.Changes})
+			return s.member.StopIfLacking(ctx, v, gateway, recovery.Point{Branch: seen.Branch, Promises: seen.Changes})
 		case seen.Exceeds(own):
 			return true, s.member.Stop(ctx, v, recovery.Point{}, fmt.Sprintf("%s had seen %v, and the stores have %v", gateway, seen, own))
 		}
@@ -129,7 +129,7 @@ func (s *server) checkMark(ctx context.Context, gateway string, seen store.Mark)
 func (s *server) markOf(meta state.Meta) store.Mark {
 	record := s.peers.Incarnation()
 	record.Incarnation = meta.Incarnation
-	return store.Mark{Incarnation: record.Public(), Run: meta.Run, Changes: meta.Promises, Head: meta.Head}
+	return store.Mark{Incarnation: record.Public(), Branch: meta.Branch, Changes: meta.Promises, Head: meta.Head}
 }
 
 // marking adds the store's mark as the answer is sent, so that it covers whatever the call has changed or read.

@@ -62,7 +62,7 @@ func (t *txn) apply(c Command) Result {
 		return t.elect(c.Elect)
 	case c.Barrier != nil:
 		t.meta.Epoch++
-		t.meta.NextRun, t.meta.Voted = c.Barrier.Run, t.meta.Voted.With(c.Barrier.Voted)
+		t.meta.NextBranch, t.meta.Voted = c.Barrier.Branch, t.meta.Voted.With(c.Barrier.Voted)
 	case c.Begin != nil:
 		return t.begin(c.Begin)
 	case c.Seal != nil && !c.Seal.Fits(t.meta):

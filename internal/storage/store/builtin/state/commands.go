@@ -144,11 +144,11 @@ type Link struct {
 // segment's Commit. That copy must not count towards a majority. So a proposer reads the epoch before it
 // makes copies, and a store changes the epoch before it asks what it should hold.
 //
-// Every store commits one before it answers. If Meta.OnlyOurs, it also has a random Run for the promises that follow (see
+// Every store commits one before it answers. If Meta.OnlyOurs, it also has a random Branch for the promises that follow (see
 // recovery.Point), and the proposer's own generation in Voted.
 type Barrier struct {
-	Run   uint64               `cbor:",omitempty"`
-	Voted recovery.Generations `cbor:",omitzero"`
+	Branch uint64               `cbor:",omitempty"`
+	Voted  recovery.Generations `cbor:",omitzero"`
 }
 
 // Begin is an incarnation's first command. It gives up the segments after Head and the files in Lost,

@@ -80,7 +80,7 @@ func (c *collector) add(key, value []byte) (err error) {
 
 func (c *collector) finish(m Meta) *store.Contents {
 	c.Term, c.Index, c.Promises, c.Sealed, c.Head, c.Time = m.Applied.Term, m.Applied.Index, m.Promises, m.Sealed, m.Head, m.Time
-	c.Run, c.Format, c.JobCounts = m.Run, m.Format, store.JobCounts{Last: m.Jobs, Reach: m.Reach}
+	c.Branch, c.Format, c.JobCounts = m.Branch, m.Format, store.JobCounts{Last: m.Jobs, Reach: m.Reach}
 	c.Catalog.Published, c.WentBack, c.Expired = inOrder(c.publications), m.Stop != Stop{}, m.Expired
 	slices.SortFunc(c.Jobs, func(a, b store.JobStatus) int { return cmp.Compare(a.Number, b.Number) })
 	return &c.Contents
@@ -142,7 +142,7 @@ func WriteContents(to io.Writer, c *store.Contents) (Meta, error) {
 		t.record(NewCandidate(&builtin.Submission{Request: r}))
 		t.drain(w.add)
 	}
-	t.meta.Run, t.meta.Promises = c.Run, c.Promises
+	t.meta.Branch, t.meta.Promises = c.Branch, c.Promises
 	t.fail(w.add(metaTable.key(""), codec.Marshal(t.meta)))
 	return t.meta, cmp.Or(t.err, w.end(t.meta))
 }

@@ -60,8 +60,8 @@ type Meta struct {
 	Filed, Reach uint64 `cbor:",omitempty"`
 	// Promises counts the changes that were acknowledged as durable. It says nothing of which: see store.Contents.Includes.
 	Promises uint64
-	// Run is that of the last promise, and NextRun that of the next, if it is another: see recovery.Point.
-	Run, NextRun uint64 `cbor:",omitempty"`
+	// Branch is that of the last promise, and NextBranch that of the next, if it is another: see recovery.Point.
+	Branch, NextBranch uint64 `cbor:",omitempty"`
 	// Voted has the latest generation of each store that has voted.
 	Voted recovery.Generations `cbor:",omitzero"`
 	Sum   uint64
@@ -120,7 +120,7 @@ const (
 	lifeTable      table = 'w' // by a model, its store.Life
 	unlinkedTable  table = 'x' // by a model, a name and some blobs, a builtin.FileBlobs that has been replaced or dropped
 	keyringTable   table = 'y' // the store.Keyring
-	runTable       table = 'z' // by a run that has ended, its last recovery.Point
+	branchTable    table = 'z' // by a branch that has ended, its last recovery.Point
 )
 
 var firstKey, afterLastKey = []byte{'a'}, []byte{'z' + 1}

@@ -18,13 +18,13 @@ func TestAStateHasJustThePointsThatItHasPassed(t *testing.T) {
 	for i := range states {
 		s := begin(t)
 		states[i], passed[i] = s, map[recovery.Point]bool{s.Meta().Point(): true}
-		s.do(Command{Barrier: &Barrier{Run: 1}})
+		s.do(Command{Barrier: &Barrier{Branch: 1}})
 		passed[i][promise(s, "shared")] = true
 		if i == 0 {
 			passed[i][promise(s, "only in the first")] = true
 		}
-		s.do(Command{Barrier: &Barrier{Run: uint64(10 + i)}}) // in which nothing is promised
-		s.do(Command{Barrier: &Barrier{Run: uint64(20 + i)}})
+		s.do(Command{Barrier: &Barrier{Branch: uint64(10 + i)}}) // in which nothing is promised
+		s.do(Command{Barrier: &Barrier{Branch: uint64(20 + i)}})
 		passed[i][promise(s, "a")], passed[i][promise(s, "b")] = true, true
 	}
 	for i, s := range states {

@@ -1,6 +1,6 @@
 package state
 
-// This file keeps the runs, by which a state can tell whether it has made another's promises. recovery/rollback.go says why.
+// This file keeps the branches, by which a state can tell whether it has made another's promises. recovery/rollback.go says why.
 
 import (
 	"cmp"
@@ -10,27 +10,27 @@ import (
 )
 
 // Point names the promises that the state has made.
-func (m Meta) Point() recovery.Point { return recovery.Point{Run: m.Run, Promises: m.Promises} }
+func (m Meta) Point() recovery.Point { return recovery.Point{Branch: m.Branch, Promises: m.Promises} }
 
 // Restart is that of recovery.History.
-func (m Meta) Restart() uint64 { return cmp.Or(m.NextRun, m.Run) }
+func (m Meta) Restart() uint64 { return cmp.Or(m.NextBranch, m.Branch) }
 
-// countPromises comes after each command, with the state's point before it. A run begins with its first promise, so idle restarts leave nothing behind.
+// countPromises comes after each command, with the state's point before it. A branch begins with its first promise, so idle restarts leave nothing behind.
 func (t *txn) countPromises(before recovery.Point) {
-	if t.meta.Promises > before.Promises && t.meta.NextRun != 0 {
-		t.set(runTable.numbered(before.Run), codec.Marshal(before))
-		t.meta.Run, t.meta.NextRun = t.meta.NextRun, 0
+	if t.meta.Promises > before.Promises && t.meta.NextBranch != 0 {
+		t.set(branchTable.numbered(before.Branch), codec.Marshal(before))
+		t.meta.Branch, t.meta.NextBranch = t.meta.NextBranch, 0
 	}
 }
 
 // Has is recovery.History.Has for the state.
 func (v *View) Has(p recovery.Point) (bool, error) {
 	end := v.Meta.Point()
-	if p.Run == end.Run {
+	if p.Branch == end.Branch {
 		return p.Promises <= end.Promises, nil
 	}
 	end = recovery.Point{}
-	_, err := v.decode(runTable.numbered(p.Run), &end)
+	_, err := v.decode(branchTable.numbered(p.Branch), &end)
 	return p.Promises <= end.Promises, err
 }
 
@@ -43,12 +43,12 @@ func (v *View) HistoryAfter(next []Entry, committed uint64) (recovery.History, e
 			h.Committed = t.meta.Point()
 		}
 	}
-	h.Last, h.Missed, h.Ends = t.meta.Point(), t.meta.Stop.Missed, map[uint64]uint64{t.meta.Run: t.meta.Promises}
+	h.Last, h.Missed, h.Ends = t.meta.Point(), t.meta.Stop.Missed, map[uint64]uint64{t.meta.Branch: t.meta.Promises}
 	h.Restart = t.meta.Restart()
-	t.each(runTable, func(value []byte) {
+	t.each(branchTable, func(value []byte) {
 		var end recovery.Point
 		t.fail(codec.Unmarshal(value, &end))
-		h.Ends[end.Run] = end.Promises
+		h.Ends[end.Branch] = end.Promises
 	})
 	return h, t.err
 }
