@@ -54,6 +54,17 @@ func canonical(datatype string, v float64) uint64 {
 // the raw digest, from which it is derived, it may be kept beside the input commitment.
 func (r *Request) Fingerprint() Digest { return Claim{Raw: r.rawDigest()}.Fingerprint() }
 
+// SaltNames lists what a salt key may have derived the request's salt from, given its result's ID. The first is that ID.
+//
+// The command prove numbers the requests that have no ID, and every run has those numbers. If one number had one salt, then showing a
+// claim's would let anybody test guesses of that row in every other run. So such a salt depends on the values too, and is the last.
+func (r *Request) SaltNames(id string) []string {
+	if strings.Trim(id, "0123456789") != "" {
+		return []string{id}
+	}
+	return []string{id, id + "#" + (&Request{Inputs: r.Inputs}).Fingerprint().String()}
+}
+
 // Fingerprint is that of the request which the claim was made of.
 func (c Claim) Fingerprint() Digest {
 	return sha256.Sum256(append([]byte("sliceproof fingerprint"), c.Raw[:]...))

@@ -83,3 +83,13 @@ func TestSaturatedValuesAreListedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestANumberedRequestsSaltDependsOnItsValues(t *testing.T) {
+	last := func(id string, value float64, salt []byte) string {
+		names := (&Request{Salt: salt, Inputs: []Tensor{{Name: "x", Datatype: "FP32", Shape: []int{1}, Data: []float64{value}}}}).SaltNames(id)
+		return names[len(names)-1]
+	}
+	if last("0", 1, nil) == last("0", 2, nil) || last("0", 1, nil) == last("1", 1, nil) || last("0", 1, nil) != last("0", 1, []byte{7}) || last("a", 1, nil) != "a" {
+		t.Errorf("the names are %s, %s and %s", last("0", 1, nil), last("0", 2, nil), last("a", 1, nil))
+	}
+}

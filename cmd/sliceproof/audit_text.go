@@ -57,6 +57,10 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	if r.Unlisted > 0 {
 		fmt.Fprintf(&text, "\nReceipts whose scores are in none of those files, as after a run that was interrupted or wrote its scores elsewhere: %d.", r.Unlisted)
 	}
+	if r.Refused > 0 {
+		first := r.RefusedIDs[0]
+		fmt.Fprintf(&text, "\nRows that say that a request was refused, though its ID has a receipt: %d, such as %s of %q. Ask what else was sent under those IDs.", r.Refused, first.ID, first.Tenant)
+	}
 	if r.Acceptances > 0 {
 		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
 	}

@@ -106,11 +106,15 @@ func (c *dateCmd) dateFolder(ctx context.Context, con *console, network *client.
 		return err
 	}
 	dated, left, err := folder.Date(ctx, checkpoint, network.Date)
-	if err = errors.Join(err, folder.Close()); err != nil {
+	unlogged, unread := folder.Unlogged()
+	if err = errors.Join(err, unread, folder.Close()); err != nil {
 		return clientError(err)
 	}
 	if left > 0 {
 		return fmt.Errorf("dated %d batches, but not %d others: they are later than the checkpoint, are damaged, or were lost in a restore", dated, left)
+	}
+	if unlogged > 0 {
+		return fmt.Errorf("dated %d more batches, but %d receipts have no inclusion file to date: run their submit or fetch again with --log-key", dated, unlogged)
 	}
 	con.result(map[string]int{"dated": dated}, "dated %d more batches; extract --inclusion now writes their dates", dated)
 	return nil

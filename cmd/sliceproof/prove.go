@@ -143,7 +143,11 @@ func (c *proveCmd) addSalts(con *console, card *receipt.Card, lines []requestLin
 	}
 	for i := 0; i < len(lines) && err == nil; i++ {
 		if request := lines[i].bare; request != nil {
-			request.Salt, lines[i].bare = key.Salt(c.Tenant, lines[i].id), nil
+			name := request.ID
+			if name == "" {
+				name = request.SaltNames(lines[i].id)[1]
+			}
+			request.Salt, lines[i].bare = key.Salt(c.Tenant, name), nil
 			lines[i].claim, err = card.Quantize(request)
 		}
 	}

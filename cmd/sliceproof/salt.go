@@ -28,7 +28,7 @@ type saltCmd struct {
 	ID      string `arg:"" help:"The request's ID."`
 	Tenant  string `required:"" help:"Your name."`
 	Request string `placeholder:"R.json" help:"Print this request file with the ID and the salt added, for verify --request."`
-	Receipt string `placeholder:"FILE" help:"The request's receipt. --request may then be all that was submitted, a table too, and the claim is found in it."`
+	Receipt string `placeholder:"FILE" help:"The request's receipt. --request may then be all that was submitted, a table too, and the claim is found in it. A row that prove has numbered needs it."`
 	saltKeyFlag
 }
 
@@ -48,11 +48,12 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 		con.result(map[string]string{"salt": hex.EncodeToString(salt)}, "%x", salt)
 		return nil
 	}
-	read := c.readRequest
+	var request *receipt.Request
 	if c.Receipt != "" {
-		read = c.findRequest
+		request, err = c.findRequest(key)
+	} else {
+		request, err = c.readRequest(salt)
 	}
-	request, err := read(salt)
 	if err != nil && noKey != nil {
 		return fmt.Errorf("%w (%w)", err, noKey)
 	} else if err != nil {
@@ -88,8 +89,8 @@ func (c *saltCmd) readRequest(salt []byte) (*receipt.Request, error) {
 	return c.parseSalted(file, salt)
 }
 
-// findRequest searches a file of many requests for the one that has the receipt's input commitment.
-func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
+// findRequest searches a file of many requests for the one that has the receipt's input commitment. The key may be nil.
+func (c *saltCmd) findRequest(key *client.SaltKey) (*receipt.Request, error) {
 	encoded, err := readAtMost(c.Receipt, receipt.MaxSize)
 	if err != nil {
 		return nil, err
@@ -97,6 +98,9 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 	r, err := receipt.ParseUnverified(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Receipt, err)
+	}
+	if path.Base(r.Entry.ID) == c.ID { // a job's line, by its own ID, as extract takes it
+		c.ID = r.Entry.ID
 	}
 	file, err := os.Open(c.Request)
 	if err != nil {
@@ -107,9 +111,11 @@ func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
 	found := errors.New("it has been found")
 	try := func(_ int, request *receipt.Request) error {
 		forms := []receipt.Request{*request} // as it is, which is how --no-salt sends it
-		if len(request.Salt) == 0 && salt != nil {
-			request.ID, request.Salt = "", salt // the salt ties it to the ID, however that was read
-			forms = append(forms, *request)
+		if len(request.Salt) == 0 && key != nil {
+			for _, name := range request.SaltNames(c.ID) {
+				request.ID, request.Salt = "", key.Salt(c.Tenant, name) // the salt ties it to the ID, however that was read
+				forms = append(forms, *request)
+			}
 		}
 		for _, form := range forms {
 			if cmp.Or(form.ID, c.ownID()) != c.ownID() {

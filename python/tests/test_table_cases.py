@@ -40,6 +40,12 @@ class TestTableCases(unittest.TestCase):
                 with self.subTest(inputs), self.assertRaisesRegex((TypeError, ValueError), "label"):
                     check_inputs(inputs, [LINES | {"shape": [1, -1, 2]}])
 
+    def test_a_bare_matrix_keeps_its_mask(self) -> None:
+        matrix = np.ma.masked_equal([[1.0, 9999.0]], 9999)
+        np.testing.assert_equal(read([port("x", width=2)], matrix), {"x": [1, np.nan]})
+        np.testing.assert_equal(read([port("x0"), port("x1")], matrix), {"x0": [1], "x1": [np.nan]})
+        np.testing.assert_equal(read([LINES], {"x": matrix}), {"x": [1, np.nan]})
+
     def test_no_duration_beside_numbers_is_one(self) -> None:
         with self.assertRaisesRegex(TypeError, "takes numbers"):
             read([port("x", width=2)], {"x": [np.array([3, 7], "timedelta64[ns]"), np.array([1.0, 2.0])]})

@@ -80,6 +80,11 @@ func (s *story) dates(t *testing.T, auditor, round string) {
 		t.Errorf("the audit dates the folder %v, and its only receipt is dated %v", audited.At, want)
 	}
 
+	// A run with no key keeps no inclusion file, so its receipts can't be dated.
+	keyless := fmt.Sprint("submit claim.json --tenant insurer-02 --name fraud --model ", s.v1, " --model ", s.v2, " --token ", tenant, " --gateway ", s.Layout.Gateways[0], " --ca ", s.Layout.CA)
+	s.Run(t, 0, nil, keyless, "--out", "keyless-"+round)
+	s.as(t, tenant, 1, "date", "keyless-"+round)
+
 	// The checkpoint that was kept before a restore still dates what the restore kept.
 	if _, err := os.Stat(s.Path("first.checkpoint")); err != nil {
 		write("first.checkpoint", s.Read("kept.checkpoint"))

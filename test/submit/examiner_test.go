@@ -108,6 +108,8 @@ func TestAnExaminerTiesAFolderToItsClaims(t *testing.T) {
 		t.Errorf("z is %s", extracted.ID)
 	}
 	n.Run(t, 0, nil, "verify z.receipt --id jan.0/z --model", n.version)
+	write("z.json", string(e2e.Must(n.Command(t.Context(), "salt z --tenant insurer-01 --request all.csv --receipt z.receipt").Output())))
+	n.Run(t, 0, nil, "verify z.receipt --request z.json --model", n.version)
 	n.Refused(t, "several jobs, as feb.0/x, jan.0/x", "extract receipts x --out x.receipt")
 	n.Refused(t, "holds no receipt", "extract receipts feb.0/z --out x.receipt")
 	list := e2e.Must(filepath.Glob(n.Path("receipts/feb.0-*" + receiptdir.PackedSuffix)))[0]

@@ -15,11 +15,7 @@ import (
 )
 
 // An edit changes a file's rows, which are its lines after any header.
-type edit struct {
-	change func(rows []string) []string
-	// needsOutline says that the edited file is also one that a run of lone requests could have written.
-	needsOutline bool
-}
+type edit func(rows []string) []string
 
 var (
 	rowIndex = regexp.MustCompile(`^(\{"index":)?\d+`)
@@ -44,20 +40,20 @@ func failed(row, words string) string {
 }
 
 var edits = map[string]edit{
-	"changed":  {change: func(r []string) []string { r[2] = rowScore.ReplaceAllString(r[2], "${1}0.123"); return r }},
-	"missing":  {change: func(r []string) []string { return slices.Delete(r, 2, 3) }},
-	"added":    {change: func(r []string) []string { return renumbered(append(r, rowID.ReplaceAllString(r[0], "claim-99"))) }},
-	"repeated": {change: func(r []string) []string { return renumbered(append(r, r[0])) }},
-	"moved":    {change: func(r []string) []string { r[1], r[2] = r[2], r[1]; return r }},
-	"damaged":  {change: func(r []string) []string { r[2] = r[2][:20] + "\n"; return r }},
-	"failed":   {change: func(r []string) []string { r[2] = failed(r[2], "the request was accepted, and failed"); return r }},
-	"swapped": {change: func(r []string) []string {
+	"changed":  func(r []string) []string { r[2] = rowScore.ReplaceAllString(r[2], "${1}0.123"); return r },
+	"missing":  func(r []string) []string { return slices.Delete(r, 2, 3) },
+	"added":    func(r []string) []string { return renumbered(append(r, rowID.ReplaceAllString(r[0], "claim-99"))) },
+	"repeated": func(r []string) []string { return renumbered(append(r, r[0])) },
+	"moved":    func(r []string) []string { r[1], r[2] = r[2], r[1]; return r },
+	"damaged":  func(r []string) []string { r[2] = r[2][:20] + "\n"; return r },
+	"failed":   func(r []string) []string { r[2] = failed(r[2], "the request was accepted, and failed"); return r },
+	"swapped": func(r []string) []string {
 		r[1], r[2] = rowID.ReplaceAllString(r[1], "claim-2"), rowID.ReplaceAllString(r[2], "claim-1")
 		return r
-	}},
-	"cut short":              {func(r []string) []string { return r[:4] }, false},
-	"missing and renumbered": {func(r []string) []string { return renumbered(slices.Delete(r, 2, 3)) }, false},
-	"refused":                {func(r []string) []string { r[2] = failed(r[2], scorefile.Unfit); return r }, true},
+	},
+	"cut short":              func(r []string) []string { return r[:4] },
+	"missing and renumbered": func(r []string) []string { return renumbered(slices.Delete(r, 2, 3)) },
+	"refused":                func(r []string) []string { r[2] = failed(r[2], scorefile.Unfit); return r },
 }
 
 func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
@@ -100,13 +96,10 @@ func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
 			if !hasOutlines {
 				e2e.Check(t, os.RemoveAll(n.Path(folder+"/"+scorefile.OutlinesFile)))
 			}
-			for name, e := range edits {
-				if e.needsOutline && !hasOutlines && folder == "lone" {
-					continue
-				}
+			for name, change := range edits {
 				lines := slices.Collect(strings.Lines(whole))
 				header, rows := lines[:len(lines)-5], lines[len(lines)-5:]
-				write(file, strings.Join(header, "")+strings.Join(e.change(rows), ""))
+				write(file, strings.Join(header, "")+strings.Join(change(rows), ""))
 				if r := audits(folder, 1); r.Verified != 5 || !strings.Contains(r.Problems[0], file) {
 					t.Errorf("%s, %s: %+v", file, name, r)
 				}

@@ -31,7 +31,7 @@ type Options struct {
 	// Witnesses need LogKey. They must have dated every receipt.
 	Witnesses []logproof.WitnessKey
 	Claims    *Claims
-	// AllowUnchecked passes a file of scores that has no outline, and may have lost rows. It gains no time. It is off because the audit
+	// AllowUnchecked passes a file of scores that has no outline, and may have lost rows or scores. It gains no time. It is off because the audit
 	// would then pass a file that was cut short. Turn it on once the folder's owner has explained each such file. See
 	// journal/bugs/fixed/LED15-an-old-folder-that-lost-its-last-rows.md.
 	AllowUnchecked bool
@@ -63,6 +63,9 @@ type Report struct {
 	// ScoreFiles are the files of scores in a folder, which were held to its receipts. Unlisted counts the receipts that none of them has a score for.
 	ScoreFiles []string `json:"score_files,omitempty"`
 	Unlisted   int      `json:"unlisted,omitempty"`
+	// Refused counts their rows that say that a request was refused, though its ID has a receipt. RefusedIDs lists the first hundred.
+	Refused    int              `json:"refused,omitempty"`
+	RefusedIDs []receiptdir.Key `json:"refused_ids,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
 	// DeletedAcceptances counts those that can't be checked, because the log records an erasure or an expiry that covers them.
@@ -139,6 +142,12 @@ func (r *Report) problem(format string, args ...any) {
 func (r *Report) saturated(key receiptdir.Key) {
 	if r.Saturated++; r.Saturated <= maxProblems {
 		r.SaturatedResults = append(r.SaturatedResults, key)
+	}
+}
+
+func (r *Report) refused(key receiptdir.Key) {
+	if r.Refused++; r.Refused <= maxProblems {
+		r.RefusedIDs = append(r.RefusedIDs, key)
 	}
 }
 

@@ -96,7 +96,9 @@ func (c *claimCheck) match(r *scored) {
 		request := receipt.Request{Salt: []byte(from.takeText()), Inputs: from.takeTensors()}
 		salts := [][]byte{request.Salt} // as it is, which is how --no-salt sends it
 		if len(request.Salt) == 0 && c.Claims.Salt != nil {
-			salts = [][]byte{c.Claims.Salt(r.Tenant, r.wholeID()), nil}
+			for _, name := range request.SaltNames(r.wholeID()) {
+				salts = slices.Insert(salts, len(salts)-1, c.Claims.Salt(r.Tenant, name))
+			}
 		}
 		for _, request.Salt = range salts {
 			if quantized, err := c.cards[r.model].Quantize(&request); err == nil && quantized.Commitment() == r.input {

@@ -1,7 +1,8 @@
 package audit
 
-// This file looks for files of scores that have lost their last rows. A file's outline shows that, but a file may have none: an early
-// release wrote it, or it was renamed or copied. It then passes only if nothing else in the folder has rows that it could have had.
+// This file looks for files of scores that have lost their last rows, or whose scores were turned into refusals. A file's outline shows
+// that, but a file may have none: an early release wrote it, or it was written elsewhere. It then passes only if nothing else in the
+// folder has scores that it could have had.
 
 import (
 	"maps"
@@ -32,6 +33,8 @@ func (f *folder) checkUnoutlined(outlines map[string]scorefile.Outline) {
 			continue
 		}
 		switch longest := mostRows[file.firstID]; {
+		case file.refused > 0:
+			f.report.problem("%q says of %d requests that they were refused, and their IDs have receipts"+advice, file.path, file.refused)
 		case gone >= 0:
 			f.report.problem("%q is gone, and %q, which no run has noted, may be a changed copy of it"+advice, paths[gone], file.path)
 		case longest.outline.Rows > file.outline.Rows:

@@ -29,6 +29,8 @@ type scoreFile struct {
 	firstID string
 	// jobLines counts the receipts of each job for which the file has a row.
 	jobLines map[receiptdir.Key]int
+	// refused counts the rows that say that a request was refused, though its ID has a receipt.
+	refused int
 }
 
 // A scoreRow is a row of a scoreFile, as byID has it.
@@ -37,6 +39,7 @@ type scoreRow struct {
 	file           *scoreFile
 	line           int
 	hasScore       bool
+	isRefused      bool
 	unmarked       bool
 	model          receipt.Digest
 	values         record
@@ -97,7 +100,7 @@ func (f *folder) readScoreFile(path string, noted *scorefile.Outline) {
 		return
 	}
 	found := rows.Outline(tenant)
-	f.files, f.report.ScoreFiles = append(f.files, &scoreFile{path, found, firstID, map[receiptdir.Key]int{}}), append(f.report.ScoreFiles, path)
+	f.files, f.report.ScoreFiles = append(f.files, &scoreFile{path, found, firstID, map[receiptdir.Key]int{}, 0}), append(f.report.ScoreFiles, path)
 	switch {
 	case err != nil:
 		f.report.problem("%q: %v", path, err)
@@ -116,14 +119,15 @@ func (f *folder) hasOutputs(otherKind error) bool {
 
 // addRow takes a row of the file that is being read.
 func (f *folder) addRow(row scorefile.Row, tenant string) error {
-	if !row.HasScore() && (row.Refused() || row.ID == "") { // a job's line that has expired has no ID
+	isRefused := !row.HasScore() && row.Refused()
+	if !row.HasScore() && row.ID == "" { // a job's line that has expired has no ID
 		return nil
 	}
 	if receipt.CheckResultID(row.ID) != nil || tenant != "" && receipt.CheckTenant(tenant) != nil {
 		return fmt.Errorf("no receipt can have the ID %.80q and the tenant %.80q", row.ID, tenant)
 	}
 	model := *cmp.Or(row.Model, new(receipt.Digest))
-	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(row.Unmarked).digest(model)
+	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(isRefused).flag(row.Unmarked).digest(model)
 	if like := f.outputs[model]; like != nil && row.HasScore() { // otherwise no receipt is of that model
 		outputs, err := row.Scores(f.cards[model], like)
 		if err != nil {
@@ -137,7 +141,7 @@ func (f *folder) addRow(row scorefile.Row, tenant string) error {
 
 func (f *folder) takeRow(id string, r record) scoreRow {
 	row := scoreRow{Key: receiptdir.Key{Tenant: r.takeName(), ID: id}, file: f.files[r.takeNumber()], line: r.takeNumber()}
-	row.hasScore, row.unmarked, row.model = r.takeFlag(), r.takeFlag(), r.takeDigest()
+	row.hasScore, row.isRefused, row.unmarked, row.model = r.takeFlag(), r.takeFlag(), r.takeFlag(), r.takeDigest()
 	row.values, row.like = r, f.outputs[row.model]
 	return row
 }
@@ -145,6 +149,13 @@ func (f *folder) takeRow(id string, r record) scoreRow {
 // checkRow is given the receipts that have the row's ID, and whether some other has been reported as a problem.
 func (f *folder) checkRow(row scoreRow, receipts []*proved, isReported bool) {
 	p := row.receiptAmong(receipts)
+	if row.isRefused { // which may be so, since another run may have sent other values under the ID
+		if p != nil {
+			row.file.refused++
+			f.report.refused(p.Key)
+		}
+		return
+	}
 	if err := row.check(p); err != nil && !isReported {
 		f.report.problem("%v: %s %v", place{row.file.path, row.line}, row.ID, err)
 	}
@@ -160,7 +171,7 @@ func (f *folder) checkRow(row scoreRow, receipts []*proved, isReported bool) {
 // receiptAmong returns the receipt of the row's tenant, or nil. A row of no known tenant may be any one's.
 func (row scoreRow) receiptAmong(receipts []*proved) (found *proved) {
 	for _, p := range receipts {
-		if p.Tenant == row.Tenant || row.Tenant == "" && row.hasScore && (found == nil || row.agrees(p)) {
+		if p.Tenant == row.Tenant || row.Tenant == "" && (row.isRefused || row.hasScore && (found == nil || row.agrees(p))) {
 			found = p
 		}
 	}

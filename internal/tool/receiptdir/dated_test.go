@@ -72,3 +72,26 @@ func TestAFolderKeepsEachWitnesssEarliestDate(t *testing.T) {
 		t.Errorf("the earliest date is cut short, and %v silently takes its place", at)
 	}
 }
+
+// A batch's file is fetched again once the log has a new key, and so has another name.
+func TestADateOutlastsTheLogsKey(t *testing.T) {
+	signedBy := func(signature string) []byte {
+		return []byte("log\n1\n" + base64.StdEncoding.EncodeToString(make([]byte, 32)) + "\n\n— log " + signature + "\n")
+	}
+	w := must(Open(t.Context(), t.TempDir(), func() {}))
+	defer w.Close()
+	witness, lineAt := newWitness("a")
+	var entry *Entry
+	for i, checkpoint := range [][]byte{signedBy("AAAAAAAA"), signedBy("BBBBBBBB")} {
+		first := receipt.Share((&logproof.Inclusion{Checkpoint: checkpoint}).Bytes())
+		must(0, w.share(t.Context(), first))
+		entry = &Entry{record: record{Log: first.Sum(), Leaf: logproof.Leaf{}.Bytes()}}
+		_, _, err := w.Date(t.Context(), append(checkpoint, lineAt(uint64(10+i))...), func(_ context.Context, _, checkpoint []byte) ([]byte, error) {
+			return (&logproof.Inclusion{Checkpoint: checkpoint}).Bytes(), nil
+		})
+		must(0, err)
+	}
+	if _, at, err := Look(w.reader.dir).DatedInclusion(t.Context(), entry, []logproof.WitnessKey{witness}); at.Unix() != 10 || err != nil {
+		t.Errorf("its date is %d: %v", at.Unix(), err)
+	}
+}

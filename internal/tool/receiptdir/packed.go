@@ -38,6 +38,10 @@ type Item struct {
 // Pack writes the named list, in place of any other, if fill adds something and returns nil. It is then durable.
 func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Item) error) error) error {
 	empty := errEmpty
+	// The lines of a list that this one replaces are among its own, in the same order.
+	nextOld, stop := iter.Pull2(w.reader.Packed(name))
+	defer stop()
+	old, _, _ := nextOld()
 	err := durable.Replace(filepath.Join(w.reader.dir, name+PackedSuffix), func(file io.Writer) error {
 		packer, _ := zstd.NewWriter(file, zstd.WithWindowSize(window), zstd.WithEncoderLevel(zstd.SpeedFastest)) // the options are valid
 		tails, ids := newTails(), index{}
@@ -51,6 +55,10 @@ func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Ite
 				return err
 			}
 			for i := range records {
+				if old != nil && old.Key == items[i].Key {
+					w.inherit(ctx, &records[i].record, old)
+					old, _, _ = nextOld()
+				}
 				records[i], ids = tails.pack(records[i].record), ids.with(items[i].ID)
 			}
 			lines := make([][]byte, len(items)+1)
@@ -58,6 +66,7 @@ func (w *Writer) Pack(ctx context.Context, name string, fill func(add func([]Ite
 			_, err := packer.Write(bytes.Join(lines, []byte("\n")))
 			return cmp.Or(cmp.Or(errs...), err)
 		})
+		stop() // since not every system can replace a file that is open
 		if err := cmp.Or(err, packer.Close(), empty); err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/cache"
@@ -95,12 +96,16 @@ type Reader struct {
 	shared *cache.Cache[receipt.Digest, *receipt.Shared]
 	// segments has an opened inclusion file for each shared part of one.
 	segments *cache.Cache[receipt.Digest, opened]
+	// firstNames calls namesByIndex once.
+	firstNames func() (map[int64][]receipt.Digest, error)
 }
 
 func newReader(dir string) *Reader {
-	return &Reader{
+	r := &Reader{
 		dir: dir, shared: cache.New[receipt.Digest, *receipt.Shared](64<<20, time.Hour), segments: cache.New[receipt.Digest, opened](1<<20, time.Hour),
 	}
+	r.firstNames = sync.OnceValues(r.namesByIndex)
+	return r
 }
 
 // Read reads a folder's list. It takes no lock and writes nothing.

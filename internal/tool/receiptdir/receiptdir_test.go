@@ -2,12 +2,15 @@ package receiptdir
 
 import (
 	"bytes"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -46,6 +49,28 @@ func TestATornLineDoesNotSpoilTheNext(t *testing.T) {
 	shared, err := os.ReadDir(filepath.Join(dir, sharedDir))
 	if err != nil || len(shared) != 2 {
 		t.Errorf("one card and one proof take %d files: %v", len(shared), err)
+	}
+}
+
+func TestAListThatIsWrittenAgainKeepsItsInclusionFiles(t *testing.T) {
+	w := must(Open(t.Context(), t.TempDir(), nil))
+	defer w.Close()
+	part := receipt.Share([]byte("shared"))
+	item := func(id string) Item {
+		return Item{Key: Key{"acme", id}, Parts: receipt.Parts{Start: part, Own: []byte(id), Seal: part}}
+	}
+	old := must(w.record(t.Context(), item("b")))
+	old.Log, old.Leaf = part.Sum(), []byte("leaf")
+	packer := must(zstd.NewWriter(nil, zstd.WithWindowSize(window)))
+	line := append(must(json.Marshal(new(newTails().pack(old)))), '\n')
+	must(0, os.WriteFile(filepath.Join(w.reader.dir, "night"+PackedSuffix), packer.EncodeAll(line, nil), 0o600))
+	must(0, w.Pack(t.Context(), "night", func(add func([]Item) error) error { return add([]Item{item("a"), item("b"), item("c")}) }))
+	var leaves []string
+	for e, err := range w.Reader().Packed("night") {
+		leaves = append(leaves, string(must(e, err).Leaf))
+	}
+	if fmt.Sprintf("%q", leaves) != `["" "leaf" ""]` {
+		t.Errorf("the leaves are %q", leaves)
 	}
 }
 

@@ -160,20 +160,21 @@ func (w *Writer) Checkpoints(ctx context.Context) (signed [][]byte) {
 	return signed
 }
 
-// Add keeps a receipt and its inclusion file in place of any that the request had.
+// Add keeps a receipt, and any inclusion file, in place of those that the request had.
 // They are durable after Sync.
 func (w *Writer) Add(ctx context.Context, item Item) error {
 	r, err := w.record(ctx, item)
 	if err != nil {
 		return err
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.inherit(ctx, &r, w.latest[r.Key])
 	text, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
 	e := &Entry{record: r, text: append(text, '\n')}
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	if old := w.latest[e.Key]; old != nil && string(old.text) == string(e.text) {
 		return nil // only a shared part was missing
 	}
@@ -197,6 +198,16 @@ func (w *Writer) record(ctx context.Context, item Item) (record, error) {
 		}
 	}
 	return r, nil
+}
+
+// inherit gives a record with no inclusion file that of an earlier line for the same receipt, if that is sound. Its dates hang on it.
+func (w *Writer) inherit(ctx context.Context, r *record, old *Entry) {
+	if r.Leaf != nil || old == nil || old.Leaf == nil || old.Start != r.Start || old.Proof != r.Proof || !bytes.Equal(old.Own, r.Own) {
+		return
+	}
+	if _, err := w.reader.part(ctx, old.Log); err == nil {
+		r.Log, r.Leaf = old.Log, old.Leaf
+	}
 }
 
 // share writes a shared part, unless it is there and whole.

@@ -357,6 +357,28 @@ func TestWithNoKeyARefusalStillReplacesNoScore(t *testing.T) {
 	}
 }
 
+func TestARunWithNoKeyMendsAReceiptAndKeepsItsInclusionFile(t *testing.T) {
+	dir := t.TempDir()
+	first := job(t, operator(t, history(0), signers, nil), key, dir, 0)
+	must(first.Run(t.Context()))
+	before := must(receiptdir.Read(first.Out)).Entries[0]
+	must(0, os.Remove(filepath.Join(first.Out, "shared", before.Proof.String())))
+	must(job(t, operator(t, history(0), signers, nil), "", dir, 0).Run(t.Context()))
+	if after := must(receiptdir.Read(first.Out)).Entries[0]; before.Leaf == nil || !bytes.Equal(after.Leaf, before.Leaf) {
+		t.Errorf("its leaf was %q, and is %q", before.Leaf, after.Leaf)
+	}
+}
+
+// The outcome has expired, and the same request is scored by another version.
+func TestWithNoKeyAnotherVersionStillReplacesNoScore(t *testing.T) {
+	j := job(t, operator(t, history(0), signers, nil), "", t.TempDir(), 0)
+	results := must(json.Marshal(submit.Line{ID: "0", Tenant: "alice", Model: &receipt.Digest{1}, ModelName: "fraud", Fingerprint: new(proved().requests[0].Fingerprint())}))
+	must(0, os.WriteFile(j.Results, results, 0o600))
+	if _, err := j.Run(t.Context()); err == nil || !bytes.Equal(results, must(os.ReadFile(j.Results))) {
+		t.Errorf("%v, and the results are %s", err, must(os.ReadFile(j.Results)))
+	}
+}
+
 func TestARunThatWaitsForItsFolderSendsNothingThatIsThere(t *testing.T) {
 	dir := t.TempDir()
 	must(run(t, operator(t, history(0), signers, nil), "", dir, 0))

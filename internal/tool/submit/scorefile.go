@@ -23,14 +23,15 @@ type score struct {
 	values string // are its version and outputs, as the file spells them
 }
 
-// keys has the ways to know a score again: by its values, or where the file has a fingerprint, as the same request's.
+// keys has the ways to know a score again: by its values, or where the file has a fingerprint, as the same request's by the
+// same version. That has the same outputs, so a line whose outputs were damaged can be mended.
 func (s score) keys() []string {
 	id := s.Tenant + "\n" + s.ID + "\n"
-	if s.Fingerprint == nil {
+	if s.Fingerprint == nil || s.Model == nil {
 		return []string{id + s.values}
 	}
 	id += string(s.Fingerprint[:])
-	return []string{id + s.values, id + s.ModelName}
+	return []string{id + s.values, id + s.Model.String() + s.ModelName}
 }
 
 // A scoreFile is the file of results, or the table of scores.

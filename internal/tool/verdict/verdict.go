@@ -193,10 +193,14 @@ func (j *judgement) checkInput() *Verdict {
 	expect := receipt.Expect{Model: j.result.Model, ID: j.result.ID, Request: j.request}
 	result, err := j.verifier.VerifyParts(j.parts, expect)
 	if err != nil && len(j.request.Salt) == 0 && j.Salt != nil {
-		if j.request.Salt, err = j.Salt(j.result.Tenant, j.result.ID); err != nil {
-			return noSalt.unless(err)
+		for _, name := range j.request.SaltNames(j.result.ID) {
+			if j.request.Salt, err = j.Salt(j.result.Tenant, name); err != nil {
+				return noSalt.unless(err)
+			}
+			if result, err = j.verifier.VerifyParts(j.parts, expect); err == nil {
+				break
+			}
 		}
-		result, err = j.verifier.VerifyParts(j.parts, expect)
 	}
 	switch {
 	case err == nil:
