@@ -10,11 +10,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // ErrNoWitness means that the network has no witness, or that none has cosigned just now.
 var ErrNoWitness = errors.New("no witness has cosigned the log; the operator's status lists the witnesses, and how they answer")
+
+// ErrWitnessDown is ErrNoWitness from a network that has witnesses.
+var ErrWitnessDown = fmt.Errorf("%w", ErrNoWitness)
 
 // witnessTime covers a gateway's pause between two rounds of the witnesses, and their answers.
 const witnessTime = 10 * time.Second
@@ -35,6 +39,8 @@ func (c *Client) WitnessedCheckpoint(ctx context.Context) ([]byte, error) {
 	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/checkpoint?witnessed=true", few: true, extraTime: witnessTime, check: check})
 	if err != nil {
 		return nil, err
+	} else if !cosigned && a.header.Get(api.HeaderWitnesses) != "" {
+		return nil, ErrWitnessDown
 	} else if !cosigned {
 		return nil, ErrNoWitness
 	}

@@ -44,7 +44,15 @@ func (c *jobStatusCmd) Run(ctx context.Context, con *console) error {
 }
 
 func (c *jobCancelCmd) Run(ctx context.Context, con *console) error {
-	return c.callEach(ctx, con, false, (*client.Client).CancelJob)
+	ended := false // A job that follows an input's last one is another's, whatever its name.
+	return c.callEach(ctx, con, false, func(network *client.Client, ctx context.Context, id string) (client.JobStatus, error) {
+		if ended {
+			return client.JobStatus{}, client.ErrNotFound
+		}
+		job, err := network.CancelJob(ctx, id)
+		ended = err == nil && !job.More
+		return job, err
+	})
 }
 
 func (f jobFlags) callEach(ctx context.Context, con *console, mustBeWhole bool, call func(*client.Client, context.Context, string) (client.JobStatus, error)) error {

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/tool/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/tool/submit"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -132,13 +133,26 @@ func (n nightly) lostAcceptance(t *testing.T) {
 }
 
 func (n nightly) firstExpired(t *testing.T) {
-	e2e.Eventually(t, func() bool {
-		code, _ := n.Call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/jobs/rest.2?model=fraud", string(n.Read("lines.jsonl")))
-		return code < 300
-	})
-	var status client.JobStatus
-	if n.Run(t, 0, &status, "job cancel rest", n.through(t)); status.Counts.Total != 2 {
-		t.Errorf("got %+v", status)
+	put := func(id string, more bool) {
+		e2e.Eventually(t, func() bool {
+			request := e2e.Must(http.NewRequest("PUT", n.Layout.Gateways[0]+"/v1/jobs/"+id+"?model=fraud", bytes.NewReader(n.Read("lines.jsonl"))))
+			request.Header = http.Header{"Authorization": {"Bearer " + n.Layout.Tenants["insurer-01"]}, api.HeaderMore: {fmt.Sprint(more)}}
+			answer := e2e.Must(http.DefaultClient.Do(request))
+			defer answer.Body.Close()
+			return answer.StatusCode < 300
+		})
+	}
+	// Only rest.2 says that its input goes on. So rest.2027 and own.1 are other inputs' jobs.
+	put("rest.2027", false)
+	n.Refused(t, "rest.2027 may be another job", "job cancel rest", n.through(t))
+	for id, more := range map[string]bool{"rest.2": true, "rest.3": false, "own.0": false, "own.1": false} {
+		put(id, more)
+	}
+	for name, lines := range map[string]int{"rest": 4, "own": 2} {
+		var status client.JobStatus
+		if n.Run(t, 0, &status, "job cancel", name, n.through(t)); status.Counts.Total != lines {
+			t.Errorf("%s: got %+v", name, status)
+		}
 	}
 	n.Refused(t, "rest.0 has expired", "fetch", n.job("rest"), n.through(t))
 }

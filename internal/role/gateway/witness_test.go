@@ -12,6 +12,7 @@ import (
 	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 )
 
@@ -31,5 +32,7 @@ func TestACosignatureOutlastsItsWitness(t *testing.T) {
 	g.call(tokens.Admin, "PUT /v1/admin/witnesses", fmt.Sprintf(`{"url": %q, "key": %q}`, witness.URL, public)).is(200)
 	g.call(alice, "GET /v1/checkpoint?witnessed=true", "").is(200, "— witness ")
 	witness.Close()
-	g.call(alice, "GET /v1/checkpoint?witnessed=true", "").is(200, "— witness ")
+	if got := g.call(alice, "GET /v1/checkpoint?witnessed=true", "").is(200, "— witness ").header.Get(api.HeaderWitnesses); got != "1" {
+		t.Errorf("it says that it asked %q witnesses", got)
+	}
 }

@@ -241,7 +241,7 @@ func CheckLast(name string, last client.JobStatus) error {
 const clockSkew = 10 * time.Second
 
 // EachJob calls NAME.0, NAME.1 and so on until one is not found. If there is none it calls NAME, as a job that was sent
-// over HTTP may be named. Failing that the first may have expired, and it calls those that are still listed.
+// over HTTP may be named. Failing that the first may have expired, and it calls the later parts.
 func EachJob[T any](ctx context.Context, c *client.Client, name string, call func(id string) (T, error)) (answers []T, err error) {
 	add := func(id string) (added bool) {
 		answer, failure := call(id)
@@ -254,11 +254,10 @@ func EachJob[T any](ctx context.Context, c *client.Client, name string, call fun
 	for add(jobID(name, len(answers))) {
 	}
 	if answers == nil && errors.Is(err, client.ErrNotFound) && !add(name) && errors.Is(err, client.ErrNotFound) {
-		for job, unlisted := range c.ListJobs(ctx) {
-			if unlisted != nil {
-				return nil, unlisted
-			}
-			if of, _ := splitJobID(job.ID); of == name && !add(job.ID) && !errors.Is(err, client.ErrNotFound) {
+		ids, unlisted := laterParts(ctx, c, name)
+		err = cmp.Or(unlisted, err)
+		for _, id := range ids {
+			if !add(id) && !errors.Is(err, client.ErrNotFound) {
 				break
 			}
 		}
@@ -267,6 +266,29 @@ func EachJob[T any](ctx context.Context, c *client.Client, name string, call fun
 		return nil, fmt.Errorf("the job %s: %w", name, err)
 	}
 	return answers, nil
+}
+
+// laterParts lists what is left of an input whose first job is gone. Any program may name a job claims.2027, so such jobs count as
+// parts only if the first says that its input goes on, and only up to one that doesn't.
+func laterParts(ctx context.Context, c *client.Client, name string) (ids []string, _ error) {
+	goesOn := map[int]bool{}
+	for job, err := range c.ListJobs(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if of, number := splitJobID(job.ID); of == name && number >= 0 {
+			goesOn[number] = job.More
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(goesOn)) {
+		if ids = append(ids, jobID(name, number)); goesOn[number] {
+			continue
+		} else if len(ids) == 1 {
+			return nil, fmt.Errorf("there is no %s, and %s may be another job: if you mean that one, give its whole name", jobID(name, 0), ids[0])
+		}
+		break
+	}
+	return ids, nil
 }
 
 // pinJobs gives the versions that were pinned with no name to the model that the jobs are for.

@@ -111,10 +111,14 @@ func (r *run) date(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, datingTime)
 	defer cancel()
 	checkpoint, err := r.client.WitnessedCheckpoint(ctx)
+	left := 0
 	if err == nil {
-		_, _, err = r.folder.Date(ctx, checkpoint, r.client.Date)
+		_, left, err = r.folder.Date(ctx, checkpoint, r.client.Date)
 	}
-	if err != nil && !errors.Is(err, client.ErrNoWitness) {
+	switch hasNoWitness := errors.Is(err, client.ErrNoWitness) && !errors.Is(err, client.ErrWitnessDown); {
+	case err != nil && !hasNoWitness:
 		r.summary.Undated = err.Error()
+	case left > 0:
+		r.summary.Undated = fmt.Sprintf("%d batches are not under the witnesses' checkpoint", left)
 	}
 }

@@ -369,6 +369,22 @@ func TestARunWithNoKeyMendsAReceiptAndKeepsItsInclusionFile(t *testing.T) {
 	}
 }
 
+func TestARunSaysThatItsWitnessIsDown(t *testing.T) {
+	for _, witnesses := range []string{"", "1"} {
+		out := t.TempDir()
+		url := operator(t, history(0), signers, func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/v1/checkpoint" {
+				w.Header().Set(api.HeaderWitnesses, witnesses)
+				w.Write(must(os.ReadFile(filepath.Join(out, submit.CheckpointFile))))
+			}
+			return r.URL.Path == "/v1/checkpoint"
+		})
+		if summary := must(job(t, url, key, out, 0).Run(t.Context())); (summary.Undated == "") != (witnesses == "") {
+			t.Errorf("with %q witnesses, it says %q", witnesses, summary.Undated)
+		}
+	}
+}
+
 // The outcome has expired, and the same request is scored by another version.
 func TestWithNoKeyAnotherVersionStillReplacesNoScore(t *testing.T) {
 	j := job(t, operator(t, history(0), signers, nil), "", t.TempDir(), 0)

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/latest"
@@ -72,6 +73,7 @@ func (h *Handler) Checkpoint(c *call.Call) error {
 		if err != nil {
 			return err
 		}
+		c.W.Header().Set(api.HeaderWitnesses, strconv.Itoa(len(h.Witnesses())))
 		return c.Send(http.StatusOK, plainText, round.checkpoint, round.cosignatures)
 	}
 	if err := h.Results.AskHead(c.R.Context()); err != nil {
