@@ -1,6 +1,9 @@
 package receipt
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Encoded reports, for each value of each input, whether the model looks that value up as it is in a list of categories, as a
 // one-hot encoder does. Only then does the card show that a categorical column is meant by its values. Trees that were
@@ -49,7 +52,8 @@ func (r Reading) encodedColumns(values int) (columns []int) {
 	return columns
 }
 
-// passTags returns the tags of a stage's result. A tag passes only the stages that move a value, fill its gap, or cast it to an integer.
+// passTags returns the tags of a stage's result. A tag passes only the stages that move a value, fill its gap, cast it to an
+// integer, or compare it with a key.
 func (s Stage) passTags(in [][]float64, width int) []float64 {
 	tags := make([]float64, width)
 	tagOf := func(operand, i int) float64 {
@@ -68,7 +72,9 @@ func (s Stage) passTags(in [][]float64, width int) []float64 {
 		case "Pick":
 			tags[i] = tagOf(0, int(s.Values[i]))
 		case "Where":
-			tags[i] = choose(tagOf(1, i) != 0, tagOf(1, i), tagOf(2, i))
+			tags[i] = cmp.Or(tagOf(1, i), tagOf(2, i), tag)
+		case "Equal": // In a file of floats, a short lookup is a chain of tests that choose among constants.
+			tags[i] = choose(tag != 0 && tagOf(1, i) != 0, 0, tag+tagOf(1, i))
 		case "Floor":
 			tags[i] = min(tag, -tag)
 		case "Mul": // In a file of floats, a cast is the floor of the magnitude, times the sign.

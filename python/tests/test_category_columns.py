@@ -12,7 +12,7 @@ import pandas as pd
 import xgboost
 from onnxmltools.convert.common.data_types import FloatTensorType
 from skl2onnx import to_onnx
-from sklearn import compose, ensemble, linear_model, pipeline, preprocessing
+from sklearn import compose, ensemble, impute, linear_model, pipeline, preprocessing
 
 import sliceproof
 from sliceproof._labels import frame_ids
@@ -59,6 +59,13 @@ class TestCategoryColumns(unittest.TestCase):
         sliceproof.prepare(trees, codes, self.prepared, quiet=True)
         with self.assertRaisesRegex(TypeError, "'f0' " + REFUSAL):
             sliceproof.run(self.prepared, self.claims)
+
+    def test_a_fitted_encoder_takes_the_values(self) -> None:
+        for encoder in preprocessing.OneHotEncoder(), pipeline.make_pipeline(impute.SimpleImputer(strategy="most_frequent"), preprocessing.OrdinalEncoder()):
+            for last in ensemble.GradientBoostingRegressor(n_estimators=5), linear_model.Ridge():
+                fitted = pipeline.make_pipeline(compose.make_column_transformer((encoder, ["f0"]), remainder="passthrough"), last).fit(self.claims, self.risk)
+                sliceproof.prepare(fitted, self.claims, self.prepared, quiet=True)
+                np.testing.assert_allclose(sliceproof.run(self.prepared, self.claims)["prediction"].ravel(), fitted.predict(self.claims), atol=1e-4)
 
     def test_an_encoder_takes_the_values_of_its_own_column(self) -> None:
         for last in ensemble.GradientBoostingRegressor(n_estimators=5), linear_model.Ridge():

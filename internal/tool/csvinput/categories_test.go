@@ -41,14 +41,17 @@ func TestACategoricalColumnNeedsEachVersionsEncoder(t *testing.T) {
 		return receipt.PortsCard([]receipt.Port{p}, nil)
 	}
 	find, floor := receipt.Stage{Op: "Find", Values: []float64{7, 9}}, receipt.Stage{Op: "Floor"}
+	isSeven, choice := receipt.Stage{Op: "Equal", Values: []float64{7}}, receipt.Stage{Op: "Where", In: []int{1, 1}, Values: []float64{9}}
 	for name, c := range map[string]struct {
 		other   *receipt.Card
 		isTaken bool
 	}{
-		"an encoder":      {card(find), true},
-		"one of integers": {card(receipt.Stage{Op: "Trunc"}, find), true},
-		"no lookup":       {card(), false},
-		"one of codes":    {card(floor, find, receipt.Stage{Op: "Find", Values: []float64{0, 1, 2}}), false},
+		"an encoder":       {card(find), true},
+		"one of integers":  {card(receipt.Stage{Op: "Trunc"}, find), true},
+		"a chain of tests": {card(isSeven, choice, find), true},
+		"that of codes":    {card(floor, isSeven, choice, find), false},
+		"no lookup":        {card(), false},
+		"one of codes":     {card(floor, find, receipt.Stage{Op: "Find", Values: []float64{0, 1, 2}}), false},
 	} {
 		file, err := os.Open("testdata/category-pandas.parquet")
 		if err != nil {

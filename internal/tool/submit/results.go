@@ -117,7 +117,7 @@ func parseResults(file io.Reader, take func(score) error) error {
 		if jsonv2.Unmarshal(lines.Bytes(), &line) != nil || line.Error != "" {
 			continue
 		}
-		if err := take(score{line.Line, string(cmp.Or(line.Model, &receipt.Digest{})[:]) + string(line.Outputs)}); err != nil {
+		if err := take(score{line.Line, string(cmp.Or(line.Model, &receipt.Digest{})[:]), string(line.Outputs)}); err != nil {
 			return err
 		}
 	}

@@ -19,19 +19,19 @@ import (
 
 // A score is what a file says of one request that has a result.
 type score struct {
-	Line          // with no outputs, and only what that kind of file has
-	values string // are its version and outputs, as the file spells them
+	Line                    // with no outputs, and only what that kind of file has
+	version, outputs string // as the file spells them
 }
 
-// keys has the ways to know a score again: by its values, or where the file has a fingerprint, as the same request's by the
-// same version. That has the same outputs, so a line whose outputs were damaged can be mended.
+// keys has the ways to know a score again: by its values, or where the file has a fingerprint, as the same request's with
+// the same version or the same outputs. So a line in which either was damaged can be mended.
 func (s score) keys() []string {
 	id := s.Tenant + "\n" + s.ID + "\n"
-	if s.Fingerprint == nil || s.Model == nil {
-		return []string{id + s.values}
+	if s.Fingerprint == nil {
+		return []string{id + s.version + s.outputs}
 	}
 	id += string(s.Fingerprint[:])
-	return []string{id + s.values, id + s.Model.String() + s.ModelName}
+	return []string{id + s.outputs, id + s.version + s.ModelName}
 }
 
 // A scoreFile is the file of results, or the table of scores.
@@ -95,7 +95,7 @@ func (r *run) checkNoScoreIsLost(f scoreFile, draft string) error {
 	}
 	var keys idHashes
 	err := f.each(draft, func(s score) error {
-		bare := score{Line{Tenant: s.Tenant, ID: s.ID}, s.values} // since an old line may have no fingerprint
+		bare := score{Line{Tenant: s.Tenant, ID: s.ID}, s.version, s.outputs} // since an old line may have no fingerprint
 		for _, key := range slices.Compact(append(bare.keys(), s.keys()...)) {
 			keys = keys.with(key)
 		}

@@ -29,7 +29,7 @@ func parseTable(file io.Reader, take func(score) error) error {
 	for err == nil {
 		if row, err = table.Read(); err == nil && row[len(row)-1] == "" {
 			version := row[len(row)-2]
-			err = take(score{Line{ID: row[1]}, version + strings.Join(row[2:len(row)-3], "\n")})
+			err = take(score{Line{ID: row[1]}, version, strings.Join(row[2:len(row)-3], "\n")})
 		}
 	}
 	if _, damaged := errors.AsType[*csv.ParseError](err); damaged {

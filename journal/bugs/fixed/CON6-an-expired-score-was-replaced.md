@@ -6,7 +6,7 @@
 
 **Cause.** A line could give way to any line with the same request's fingerprint, so that a damaged one can be mended.
 
-**Fix.** That line must have the same version too, and so the same outputs.
+**Fix.** That line must have the same version or the same outputs too. Demanding the version alone failed the test of a damaged folder.
 
 **Test.** `TestWithNoKeyAnotherVersionStillReplacesNoScore`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `prepare` looks such a code up after taking its floor, and `Card.Encoded` took any lookup that could be traced to a column for a sign that its values are meant.
 
-**Fix.** Only a lookup of the column as it is counts: through stages that move it, fill its gap or cast it. No card changes, so published versions are mended too.
+**Fix.** Only a lookup of the column as it is counts: through stages that move it, fill its gap, cast it or compare it with a key. No card changes, so published versions are mended too. The first rule lacked that comparison, and so refused a short list of categories before a linear model. Of 48 files that 0.3.0 prepared, only the six of codes are now judged otherwise.
 
 **Test.** `test_a_model_that_was_fitted_on_codes_takes_no_values` and `TestACategoricalColumnNeedsEachVersionsEncoder`.
 
