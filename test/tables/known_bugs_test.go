@@ -4,7 +4,10 @@ import (
 	"os"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx/pb"
 	"github.com/sliceproof/sliceproof/test/e2e"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
@@ -18,7 +21,10 @@ func TestSubmitTakesNoCategoriesForCodes(t *testing.T) {
 	}}
 	port := func(name string) []onnx.Value { return []onnx.Value{{Name: name, Type: onnx.Float, Dims: []int{1, 1}}} }
 	n := e2e.StartNetworkOn(t, "--stores 1")
-	e2e.Check(t, os.WriteFile(n.Path("m.onnx"), (&onnx.Graph{Opset: 17, Inputs: port("zone"), Outputs: port("score"), Nodes: []*onnx.Node{tree}}).Encode(), 0o600))
+	var model pb.ModelProto
+	e2e.Check(t, proto.Unmarshal((&onnx.Graph{Opset: 17, Inputs: port("zone"), Outputs: port("score"), Nodes: []*onnx.Node{tree}}).Encode(), &model))
+	model.OpsetImport[1].Version = new(int64(3)) // as the exporters write it
+	e2e.Check(t, os.WriteFile(n.Path("m.onnx"), e2e.Must(proto.Marshal(&model)), 0o600))
 	e2e.Check(t, os.WriteFile(n.Path("zones.csv"), []byte("id,zone\na,1\nb,2\n"), 0o600))
 	n.Refused(t, "add --codes", "model run m.onnx --requests zones.csv")
 	var published struct{ Commitment string }
