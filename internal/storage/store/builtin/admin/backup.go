@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,28 +90,53 @@ func (r Running) StopIfLacking(ctx context.Context, earlier *store.Contents) (er
 	return err
 }
 
-// Get implements store.Blobs.
+// Get implements store.Blobs. The client goes on asking for what no store has, as if one were about to. So Get also asks whether all have lost it.
 func (r Running) Get(ctx context.Context, item store.Blob) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	if item.Number == 0 { // at once, since a running cluster deletes pieces all the time
+		if err := r.loss(ctx, item); err != nil {
+			return nil, err
+		}
+	}
+	reading, end := context.WithCancel(ctx)
+	defer end()
+	loss := make(chan error, 1)
+	go func() {
+		defer end()
+		defer close(loss)
+		for process.Sleep(reading, 500*time.Millisecond) {
+			if err := r.loss(reading, item); err != nil {
+				loss <- err
+				return
+			}
+		}
+	}()
+	data, err := r.read(reading, item)
+	if end(); err != nil {
+		return nil, cmp.Or(<-loss, err)
+	}
+	return data, nil
+}
+
+// loss returns nil unless every store says that it lacks an item.
+func (r Running) loss(ctx context.Context, item store.Blob) error {
 	if item.Number == 0 && r.client.HasLost(ctx, item.Hash) {
-		return nil, &rpc.Error{Code: store.MissingCode, Message: "no store has it"}
+		return &rpc.Error{Code: store.MissingCode, Message: "no store has it"}
 	} else if item.Number == 0 {
+		return nil
+	} else if lost := r.client.LostBody(ctx, item.Number); lost != nil {
+		return lost
+	}
+	return nil
+}
+
+func (r Running) read(ctx context.Context, item store.Blob) ([]byte, error) {
+	if item.Number == 0 {
 		return r.client.Blob(ctx, item.Hash)
 	}
-	// The client goes on asking for a segment that no store has, as if one were about to.
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	overdue := time.AfterFunc(time.Second, func() {
-		if lost := r.client.LostBody(ctx, item.Number); lost != nil {
-			end(lost)
-		}
-	})
-	defer overdue.Stop()
 	data, err := r.client.EncodedSegment(ctx, item.Number)
-	if lost, isLost := errors.AsType[*store.LostBody](context.Cause(ctx)); isLost && err != nil {
-		return nil, lost
-	} else if errors.Is(err, store.ErrColdLost) {
+	if errors.Is(err, store.ErrColdLost) {
 		if remains, unread := r.client.Remains(ctx, item.Number); unread == nil {
 			return nil, remains.Lost(err)
 		}

@@ -5,8 +5,6 @@ package server_test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/sliceproof/sliceproof/internal/storage/store/history"
 )
 
 // loseEverywhere returns a backup that is taken after the loss, and names it.
@@ -16,14 +14,8 @@ func (d *drill) loseEverywhere(file, words string) (backup string) {
 		d.lose(i, file)
 	}
 	backup = d.t.TempDir()
-	eventually(d.t, "a backup is written", func() bool { return d.takeBackup(backup) == nil || hasManifest(backup) })
 	d.refuses(d.takeBackup(backup), words)
 	return backup
-}
-
-func hasManifest(backup string) bool {
-	_, err := history.Open(backup)
-	return err == nil
 }
 
 // restoreWithLoss gives up what the backup lacks.
