@@ -37,6 +37,8 @@ The first update of a backup of 0.3.0 reads all its stubs once, to write the 8 b
 A follower checks beside its updates, so that new results never wait. It paces the checks to 100 kB a second, which is one in about three hours once the backup has a GiB.
 A restore goes on if a pack is listed and the bucket does not give it, since the stores can wait for that. `backup` and `fsck` exit 3.
 
+With 10 million results, in a bucket of 199 MB that the check reads whole, `restore` of three stores took 1.4 to 2.0 s, against 0.8 s without the check. That is three runs each of `TestTimeTheComeback`, on four cores of a busy machine.
+
 An update of a folder already reads all of it. It gives Judge what it has seen, and so reads nothing twice.
 
 ## What a restore does without
@@ -47,7 +49,12 @@ An update of a folder already reads all of it. It gives Judge what it has seen, 
 | A pack, a model's blob, a job's piece, or its last manifest to damage | Needs `--accept-loss` |
 | Its ledger, a page, some stubs, or the keyring | Refuses. An earlier `--as-of` may have them |
 
-An update makes all of these again from the cluster.
+An update makes all of these again from the cluster, and a folder's damaged manifest too.
+
+## The test
+
+`TestEveryBackupThatExitsZeroCanBeRestored` overlaps the runs, moves the clock, strikes an object, and replaces the folder's copy, on real processes. Half of its histories begin with 0.3.0. After each exit 0 it restores, and has `fsck` read all.
+The new tests of these bugs were seen to fail with their fixes taken out again, several at a time. They can't be built against 0.3.0.
 
 ## What is left
 

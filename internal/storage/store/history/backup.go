@@ -45,7 +45,7 @@ func Take(ctx context.Context, dir string, from Storage) (*Manifest, error) {
 	}
 	defer lock.Close()
 	previous, err := Open(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, checksummed.ErrDamaged) && len(statesIn(dir)) > 0 { // the states show what it held
 		previous, err = &Manifest{dir: dir}, nil
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -79,4 +80,19 @@ func TestNoUpdateChangesAFolderUnderARestore(t *testing.T) {
 	if err := opened.Restore(t.Context(), "c", target(func() {}), true); err == nil || !strings.Contains(err.Error(), "has been updated") {
 		t.Errorf("the restore of a manifest that is gone ends with %v", err)
 	}
+}
+
+func TestAnUpdateMendsADamagedManifest(t *testing.T) {
+	c, dir := newSmall(false), t.TempDir()
+	earlier := *c
+	c.decide(false)
+	take(t, dir, c)
+	if err := os.WriteFile(filepath.Join(dir, "manifest"), bytes.Repeat([]byte("damaged "), 20), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := history.Take(t.Context(), dir, &earlier); !errors.Is(err, history.ErrRefused) {
+		t.Errorf("an update from a cluster that has gone back ends with %v", err)
+	}
+	take(t, dir, c)
+	expectSegments(t, dir, c.segments)
 }
