@@ -234,6 +234,8 @@ def export(
         work, tried = forward.tried(sum(p.numel() for p in module.parameters()), rows, bool(max_length))
         requests = [{name: np.asarray(each[row])[None].astype(types[name]) for name, each in rows.items()} for row in tried]
         axes = _varying(rows, requests[0], answer) if max_length else {}
+        if max_length:  # A transformer's samples may be longer than any request.
+            requests = [ladder.at_length(each, axes, min(ladder.length_of(each, axes), max_length)) for each in requests]
         example = ladder.at_length(requests[0], axes, max(_LEAST_TRACED, ladder.length_of(requests[0], axes))) if axes else requests[0]
         first = named(example)
         model, unmarked, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
