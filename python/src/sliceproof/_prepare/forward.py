@@ -88,7 +88,7 @@ def _of_lengths(forward: Model, samples: Sequence[Request], lengths: Lengths, co
         if refusal(forward, ladder.requests(samples, lengths.axes, [n])[0]) is None:
             raise Unsupported(f"it does something else at the length {n} than its export, which follows only one branch. {ADVICE}")
     rungs = sorted({*ladder.lengths(lengths.greatest, constants if count == _MAX_TRIED else ()), *untraced})
-    groups = [Trials.of(f"requests of the length {n}", Kind.ODD, [each], forward) for n, each in zip(rungs, ladder.requests(samples, lengths.axes, rungs), strict=True)]
+    groups = ladder.trials(samples, lengths.axes, rungs, forward)
     if 1 in lengths.untraced:
         lone = [{**each, **{name: each[name][:, [i]] for name in lengths.axes}} for each in samples for i in {0, ladder.length_of(each, lengths.axes) - 1}]
         groups += [Trials.of("requests of the length 1", Kind.ODD, lone, forward), *made.odd(lone, constants, min(count, _MAX_ODD), forward)]

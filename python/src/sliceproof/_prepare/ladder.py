@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
+from .comparison import Kind, Model, Trials
 from .graph import Array
 from .preparation import Request
 
@@ -41,3 +42,7 @@ def requests(samples: Sequence[Request], axes: Mapping[str, int], rungs: Iterabl
             missing -= length_of(parts[-1], axes)
         made.append(at_length({**parts[0], **{name: np.concatenate([part[name] for part in parts], axis) for name, axis in axes.items()}}, axes, n))
     return made
+
+
+def trials(samples: Sequence[Request], axes: Mapping[str, int], rungs: Sequence[int], model: Model) -> list[Trials]:
+    return [Trials.of(f"requests of the length {n}", Kind.ODD, [each], model) for n, each in zip(rungs, requests(samples, axes, rungs), strict=True)]

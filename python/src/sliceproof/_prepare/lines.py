@@ -192,9 +192,9 @@ def prepare(
     helper.set_model_props(files[0], {entry.key: entry.value for entry in files[0].metadata_props} | {KEY: json.dumps(classes(max_length))})
 
     rows = np.sort(np.random.default_rng(0).permutation(len(requests))[:_MAX_TRIED])
-    tried, rungs, original = [requests[row] for row in rows], ladder.lengths(max_length, constants), functools.partial(p.answer, functools.partial(p.original.run, None))
+    tried, original = [requests[row] for row in rows], functools.partial(p.answer, functools.partial(p.original.run, None))
     groups = [Trials.of("samples", Kind.SAMPLES, tried, original), *made.odd(tried, constants, _MAX_TRIED // 2, original)]
-    groups += [Trials.of(f"requests of the length {n}", Kind.ODD, [each], original) for n, each in zip(rungs, ladder.requests(requests, axes, rungs), strict=True)]
+    groups += ladder.trials(requests, axes, ladder.lengths(max_length, constants), original)
     try:
         make_exact(path := save(files[0]))
     except Unsupported as reason:

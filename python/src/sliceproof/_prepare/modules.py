@@ -170,7 +170,9 @@ def _simplify(model: Any) -> None:
         each(model)
 
 
-def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path) -> tuple[onnx.ModelProto, list[str], Any]:
+def _traced(
+    module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path
+) -> tuple[onnx.ModelProto, list[str], Any]:
     """Returns the export, its values that are true unless the new file will mark a result by itself, and PyTorch's own program.
 
     The export's metadata lists what else the module requires of a request."""
@@ -190,9 +192,8 @@ def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Seq
 
     open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in axes else None for name in example),) if axes else None
     try:
-        program = torch.onnx.export(
-            Named(), tuple(map(torch.tensor, example.values())), input_names=list(example), output_names=outputs, dynamic_shapes=open_axes, dynamo=True, optimize=False
-        )
+        tensors, names = tuple(map(torch.tensor, example.values())), list(example)
+        program = torch.onnx.export(Named(), tensors, input_names=names, output_names=outputs, dynamic_shapes=open_axes, dynamo=True, optimize=False)
     except ModuleNotFoundError as missing:
         raise Unsupported(f"PyTorch's exporter needs {missing.name}: install it") from None
     except torch.onnx.OnnxExporterError as error:

@@ -30,9 +30,10 @@ def marked_if_short(p: Program, weights: Node) -> Node:
 
 
 def marked_if_skewed(p: Program, weights: Node, scores: Node, unit: float, seen: codes.Coded | None) -> Node:
-    """Returns a single query's weights, whose use now marks the result if the greatest is not its share of the softmax, which is computed again in two limbs."""
+    """Returns a single query's weights, whose use now marks the result if the greatest is not its share of the softmax."""
     if not _is_crowded(p):
         return weights
+    # The softmax's sum is computed again, in two limbs.
     kept = codes.whole(p, seen) if seen else p.constant(np.ones(p.tokens))
     raised = p.sum("T", (0, 2 * scores.size), (1, (p.sum("T", (0, 2 * scores.size), (1, (scores, "Tz")), (scores.size,)), "T"), (kept, "T")))
     gaps = p.sum("T", raised.hi, (1, (p.node("Max", [raised], (1,), 0, raised.hi), "z")), (-1, (raised, "T")))

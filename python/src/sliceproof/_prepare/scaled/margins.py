@@ -22,11 +22,13 @@ _LEAST_JUMP, _MOST_CHANGE = 0.01, 0.1  # of a function's spread: a jump that cou
 _LEAST_TOKEN_JUMP = 1e-3  # of a function's greatest value
 _GRAIN = 2.0**-14  # of an operand's range: about the least error that it has
 _DECIDED = 4  # A softmax whose greatest score leads by this changes little.
-_COARSE = 1 << 13  # divides the scores of classes, so that the proof can take their maximum
+_FINEST, _DIGITS = 4, 13  # The scores of classes are rounded to these, so that the proof can take their maximum.
 _MAX_EXPONENT = 88  # The card's Exp takes no greater operand.
 
 # Returns, for each of some values of the original, its samples there and in the new file.
 Measure = Callable[[Mapping[str, tuple[Node, int]]], Mapping[str, tuple[Array, Array]]]
+# Takes the margin, and the operand's values in some requests. It returns the mark, and says which of those requests have it.
+Mark = Callable[[float, Array], tuple[codes.Coded, Array | bool]]
 
 
 def is_rough(t: Tensor) -> bool:
@@ -61,7 +63,7 @@ def _any(p: Program, ones: Node, least: int = 1) -> codes.Coded:
 class _Watched:
     gauge: Gauge
     x: Real  # the value that the gauge names
-    mark: Callable[[float, Array], codes.Coded]  # takes the margin and the samples of the operand
+    mark: Mark
 
 
 class Margins:
@@ -69,7 +71,7 @@ class Margins:
         self._p, self._real = p, real
         self._watched: list[_Watched] = []
 
-    def _watch(self, gauge: Gauge | None, mark: Callable[[float, Array], codes.Coded]) -> None:
+    def _watch(self, gauge: Gauge | None, mark: Mark) -> None:
         if gauge is None:
             raise Unsupported("it has a jump or a steep slope, and the error of its operand can't be measured")
         self._watched.append(_Watched(gauge, self._real(gauge.tensor), mark))
@@ -86,12 +88,15 @@ class Margins:
                 raise Unsupported("it compares or rounds an activation of each token, and in most requests rounding would decide one of those")
             return
 
-        def mark(margin: float, samples: Array) -> codes.Coded:
-            spread = float(max(np.interp(samples, table.arguments, table.values).std(), 1e-6 * np.ptp(table.values)))
+        def mark(margin: float, samples: Array) -> tuple[codes.Coded, Array]:
+            # The samples may all lie on one side. A smooth step's range then says what matters, but a logarithm's is far too wide.
+            least = np.ptp(table.values) * (1e-6 if y.is_rough else _LEAST_JUMP / _MOST_CHANGE)
+            spread = float(max(np.interp(samples, table.arguments, table.values).std(), least))
             counted = np.where(jumps > _LEAST_JUMP * spread, spread + 1, np.minimum(steps, spread + 1))
             passed, at = np.cumsum(np.append(0, counted)), table.arguments
             below, above = np.searchsorted(at, at - margin) - 1, np.searchsorted(at, at + margin, "right")
-            return _any(self._p, table.read(self._p, passed.take(above, mode="clip") - passed.take(below, mode="clip") > _MOST_CHANGE * spread))
+            is_near = passed.take(above, mode="clip") - passed.take(below, mode="clip") > _MOST_CHANGE * spread
+            return _any(self._p, table.read(self._p, is_near)), is_near.take(np.searchsorted(at, samples), mode="clip").any(1)
 
         self._watch(y.gauge, mark)
 
@@ -101,15 +106,15 @@ class Margins:
         if is_softmax and _GRAIN * scores.size * unit / 4 <= _LEAST_JUMP:
             return
 
-        def mark(margin: float, _: Array) -> codes.Coded:
+        def mark(margin: float, samples: Array) -> tuple[codes.Coded, bool]:
             if is_softmax:
                 margin = margin + _DECIDED if margin > _MOST_CHANGE else -math.inf
-            coarse = p.divide(scores, _COARSE)
-            raised = p.sum("oz", (0, coarse.hi - coarse.lo), (1, (coarse, "oz")), (-coarse.lo,))
-            top = p.node("Max", [p.sum("zo", (0, raised.hi), (1, (raised, "oz")))], (1, 1), 0, raised.hi)
-            gaps = p.sum("oz", raised.hi, (1, (p.sum("z", (0, raised.hi), (1, (top, "za"))), "z")), (-1, (raised, "oz")))
-            digits, within = 9, margin / unit / _COARSE + 1
-            return _any(p, p.curve(gaps, 0, digits, middles(0, digits) <= within), 2)
+            runs = middles(_FINEST, _DIGITS)
+            raised = p.curve(p.sum("zo", scores.size, (1, (scores, "oz"))), _FINEST, _DIGITS, (runs - runs[0]) / 2**_FINEST)
+            top = p.sum("z", (0, raised.hi), (1, (p.node("Max", [raised], (1, 1), 0, raised.hi), "za")))
+            gaps = p.sum("oz", raised.hi, (1, (top, "z")), (-1, (raised, "zo")))
+            within = (margin + np.abs(samples.max(1)).max() * 2.0 ** (2 - _DIGITS)) / unit / 2**_FINEST + 2
+            return _any(p, p.curve(gaps, 0, 9, middles(0, 9) <= within), 2), False  # No later step reads an output.
 
         self._watch(gauge, mark)
 
@@ -121,10 +126,14 @@ class Margins:
             node, unit = sums.fixed(self._p, each.x, is_output=True)
             ends[each.gauge.name] = node, round(math.log2(unit))
         measured, marks = measure(ends), []
+        # A request that has taken the wrong side of one jump is marked, and must not widen the margins of later steps.
+        counts = np.ones(len(next(iter(measured.values()))[0]), bool)
         for each in self._watched:
-            theirs, ours = (each.gauge.operand(values.astype(np.float64)) for values in measured[each.gauge.name])
-            is_number = np.isfinite(theirs)
-            marks.append(each.mark(2 * float(np.abs(theirs - ours)[is_number].max(initial=0)), theirs[is_number]))
+            theirs, ours = (each.gauge.operand(values[counts].astype(np.float64)) for values in measured[each.gauge.name])
+            mark, is_marked = each.mark(2 * float(np.abs(theirs - ours).max()), theirs)
+            marks.append(mark)
+            if not np.all(is_marked):
+                counts[counts] = np.logical_not(is_marked)
         return marks
 
 

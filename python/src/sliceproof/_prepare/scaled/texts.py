@@ -132,8 +132,7 @@ class Texts:
         if not self.varies:
             return
         rungs = sorted({*ladder.lengths(self.length), *[self.length - 1] * bool(self._fixed)})
-        for n, request in zip(rungs, ladder.requests(samples, self._axes, rungs), strict=True):
-            yield Trials.of(f"requests of {n} tokens", Kind.ODD, [request], original)
+        yield from ladder.trials(samples, self._axes, rungs, original)
         repeated = ladder.at_length(self._cut(samples[0], 1), self._axes, self.length)
         yield Trials.of("requests of one token many times", Kind.ODD, [repeated], original)
         hidden = [self._padding.hiding(request, int(random.integers(1, self._length(request) + 1))) for request in samples[::8]]
@@ -156,6 +155,7 @@ class Texts:
         for request, result in zip(requests, run_each(path, requests, list(names.values()))[0], strict=True):
             if not result.refusal and not result.is_marked and refusal(original, request) is None:
                 pairs.append((original(request), result.outputs))
+        pairs = [pair for pair in pairs if all(np.isfinite(y).all() for y in pair[0])]
         if not pairs:
             raise Unsupported(f"every sample would be marked, {_CAUSES}")
         theirs, ours = ([np.stack([pair[side][i].ravel() for pair in pairs]) for i in range(len(names))] for side in (0, 1))
