@@ -6,9 +6,9 @@
 
 **Cause.** The first run had put its keyring in the bucket and the database, and a load gives up nothing that those have.
 
-**Fix.** A load notes its source in the bucket until it has finished, so emptying the database does not hide it. An earlier backup, or another cluster's, is then refused.
+**Fix.** A load notes its source in the bucket, so emptying the database does not hide it. An earlier backup, or another cluster's, is then refused.
 A cluster's own backup with no `--as-of` is not, since it is meant to keep what the bucket has, and the cluster has no other bucket to go to.
 
-**Test.** `TestAnInterruptedRestoreIsFollowedByNoEarlierBackup`, which failed before. The built-in stores move a first run's data aside, so they had no such fault.
+**Test.** `TestARestoreIsFollowedByNoEarlierBackup`, which failed before. The built-in stores move a first run's data aside, so they had no such fault.
 
 **Cost.** The operator lays out one more cluster.

@@ -8,6 +8,6 @@
 
 **Fix.** `restore` mends nothing. It refuses, wherever it has cluster.json, and names the `--retention` with which to lay the cluster out.
 
-**Test.** `TestANewClusterKeepsTheSettings`. The finder's script failed before, and passes.
+**Test.** `TestANewClusterKeepsTheSettings`. The finder's script failed before, and now ends at that refusal.
 
 **Cost.** In that case the operator runs `init` again.

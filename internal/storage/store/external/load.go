@@ -48,16 +48,19 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 		return err
 	}
 	r := l.Store.newRepair(loading)
-	if l.AsOf || c.Cluster != r.cluster {
-		if err := r.checkSource(ctx, c); err != nil {
-			return err
-		}
+	follows, err := r.followsSource(ctx, c)
+	if err != nil {
+		return err
+	} else if !follows && (l.AsOf || c.Cluster != r.cluster) {
+		return errFilled
 	}
 	if err := r.beginLoad(ctx, c, from, acceptLoss, l.Presumed); err != nil {
 		return err
 	}
-	if err := r.noteSource(ctx, c); err != nil {
-		return err
+	if follows {
+		if err := r.noteSource(ctx, c); err != nil {
+			return err
+		}
 	}
 	if _, err := r.Migrate(ctx); err != nil { // further, if the database was an earlier release's
 		return err
@@ -105,10 +108,7 @@ func (l Loader) Load(ctx context.Context, c *store.Contents, from store.Blobs, a
 			return err
 		}
 	}
-	if err := r.finish(ctx, max(l.Above, c.Incarnation.Counter)); err != nil {
-		return err
-	}
-	return r.forgetSource(ctx)
+	return r.finish(ctx, max(l.Above, c.Incarnation.Counter))
 }
 
 // beginLoad takes the repair's first step, unless the load would undo or hide something.

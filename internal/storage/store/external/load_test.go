@@ -291,7 +291,7 @@ func TestARestoredRequestDoesNotExpireByAnotherClustersServedTime(t *testing.T) 
 	}
 }
 
-func TestAnInterruptedRestoreIsFollowedByNoEarlierBackup(t *testing.T) {
+func TestARestoreIsFollowedByNoEarlierBackup(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
 	backupAt := func(index uint64) *store.Contents {
@@ -301,11 +301,16 @@ func TestAnInterruptedRestoreIsFollowedByNoEarlierBackup(t *testing.T) {
 	if load(interrupted, open(t, config), backupAt(2), func(int, int) { interrupt() }) == nil {
 		t.Fatal("the restore was not interrupted")
 	}
-	for _, before := range []string{`SELECT 1`, `DROP SCHEMA sliceproof CASCADE`} {
-		execute(t, config, before)
-		if err := load(t.Context(), open(t, config), backupAt(1), nil); err == nil || !strings.Contains(err.Error(), "an earlier restore has begun") {
-			t.Errorf("after %s, an earlier backup gets %v", before, err)
+	refuses := func(earlier uint64) {
+		t.Helper()
+		for _, before := range []string{`SELECT 1`, `DROP SCHEMA sliceproof CASCADE`} {
+			execute(t, config, before)
+			if err := load(t.Context(), open(t, config), backupAt(earlier), nil); err == nil || !strings.Contains(err.Error(), "an earlier restore has") {
+				t.Errorf("after %s, an earlier backup gets %v", before, err)
+			}
 		}
 	}
+	refuses(1)
 	check(load(t.Context(), open(t, config), backupAt(3), nil))
+	refuses(2)
 }
