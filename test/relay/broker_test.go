@@ -102,6 +102,10 @@ func (b *broker) create(t *testing.T, topics ...string) { b.createWith(t, nil, t
 
 func (b *broker) createWith(t *testing.T, settings map[string]*string, topics ...string) {
 	e2e.Check(t, e2e.Must(b.admin(t).CreateTopics(t.Context(), 4, 1, settings, topics...)).Error())
+	e2e.Eventually(t, func() bool { // since the broker hears of them from its controller
+		listed, err := b.admin(t).ListTopics(t.Context(), topics...)
+		return err == nil && listed.Error() == nil
+	})
 }
 
 // A reader collects the committed records of a topic.

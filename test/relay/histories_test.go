@@ -198,9 +198,16 @@ func (h *history) expireOffsets() {
 
 // expireClaims does what the topic's retention does beside a relay that is stopped.
 func (h *history) expireClaims() {
-	h.stop()
 	admin := h.admin(h.t)
-	read := e2e.Must(admin.FetchOffsets(h.t.Context(), "claims"))
+	e2e.Check(h.t, e2e.Must(admin.CreatePartitions(h.t.Context(), 1, "claims")).Error()) // which has had no claim when the relay stops
+	h.stop()
+	var read kadm.OffsetResponses
+	e2e.Eventually(h.t, func() bool {
+		h.supervise()
+		read = e2e.Must(admin.FetchOffsets(h.t.Context(), "claims"))
+		return len(read["claims"]) == 5
+	})
+	h.stop()
 	h.sendSome(new([]int))
 	ends := e2e.Must(admin.ListEndOffsets(h.t.Context(), "claims"))
 	e2e.Check(h.t, e2e.Must(admin.DeleteRecords(h.t.Context(), ends.Offsets())).Error())

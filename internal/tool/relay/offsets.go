@@ -44,16 +44,43 @@ func (s *session) stampOffsets(request *kmsg.TxnOffsetCommitRequest) error {
 	return nil
 }
 
-func (s *session) findStaleOffsets(_ context.Context, _ *kgo.Client, reply *kmsg.OffsetFetchResponse) error {
+// examineOffsets is given those of each assignment. An error makes the member join again.
+func (s *session) examineOffsets(ctx context.Context, kafka *kgo.Client, reply *kmsg.OffsetFetchResponse) error {
+	var unread []int32
 	s.stale = nil
 	for _, topic := range reply.Topics {
 		for _, partition := range topic.Partitions {
-			if partition.Metadata != nil && s.isStale(*partition.Metadata) {
+			if partition.Offset < 0 && partition.ErrorCode == 0 {
+				unread = append(unread, partition.Partition)
+			} else if partition.Metadata != nil && s.isStale(*partition.Metadata) {
 				s.stale = append(s.stale, partition.Partition)
 			}
 		}
 	}
-	return nil
+	if unread == nil {
+		return nil
+	}
+	return s.commitStarts(ctx, kafka, unread)
+}
+
+// commitStarts gives each partition an offset before it has had a claim, or else nothing would show that its first claims were deleted.
+func (s *session) commitStarts(ctx context.Context, kafka *kgo.Client, partitions []int32) error {
+	starts, err := kadm.NewClient(kafka).ListStartOffsets(ctx, s.Claims)
+	if err != nil {
+		return err
+	}
+	topic := kmsg.OffsetCommitRequestTopic{Topic: s.Claims, TopicID: s.claimsID}
+	for _, partition := range partitions {
+		if start, found := starts.Lookup(s.Claims, partition); found && start.Err == nil {
+			s.starts.Store(partition, start.Offset)
+			topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Offset: start.Offset, LeaderEpoch: -1, Metadata: new(s.stamp())})
+		}
+	}
+	request := kmsg.NewPtrOffsetCommitRequest()
+	request.Group, request.Topics = s.Group, []kmsg.OffsetCommitRequestTopic{topic}
+	request.MemberID, request.Generation = kafka.GroupMetadata()
+	_, err = request.RequestWith(ctx, kafka) // If the group has changed, the partitions' next owner commits them.
+	return err
 }
 
 func (s *session) dropStaleOffsets(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
@@ -75,12 +102,16 @@ type gap struct {
 // gapsBefore passes over the offsets that a compaction or a transaction has left unused, since those lie after the partition's start.
 func (s *session) gapsBefore(fetches kgo.Fetches) (gaps []gap) {
 	committed := s.kafka.Client().CommittedOffsets()[s.Claims]
+	seen := map[int32]bool{}
 	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 		next, has := committed[p.Partition]
-		if !has || len(p.Records) == 0 {
+		if start, hasStart := s.starts.Load(p.Partition); !has && hasStart {
+			next.Offset, has = start.(int64), true
+		}
+		if !has || len(p.Records) == 0 || seen[p.Partition] {
 			return
 		}
-		delete(committed, p.Partition)
+		seen[p.Partition] = true
 		if kept := min(p.LogStartOffset, p.Records[0].Offset); kept > next.Offset {
 			gaps = append(gaps, gap{
 				&kgo.Record{Topic: s.Claims, Partition: p.Partition, Offset: next.Offset, Value: []byte{}},

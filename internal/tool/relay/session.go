@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -31,6 +32,8 @@ type session struct {
 	kafka *kgo.GroupTransactSession
 	// stale has the partitions of the latest assignment whose offsets are of an earlier topic. Only the library's callbacks use it, in turn.
 	stale []int32
+	// starts has the offset that commitStarts has given each partition, of which the library knows nothing.
+	starts sync.Map
 }
 
 func (r *Relay) runSession(ctx context.Context) error {
@@ -41,7 +44,7 @@ func (r *Relay) runSession(ctx context.Context) error {
 	}
 	s.kafka, err = kgo.NewGroupTransactSession(append(slices.Clone(r.Kafka),
 		kgo.ConsumerGroup(r.Group), kgo.ConsumeTopics(r.Claims), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.SessionTimeout(takeoverTime),
-		kgo.OnOffsetsFetched(s.findStaleOffsets), kgo.AdjustFetchOffsetsFn(s.dropStaleOffsets), kgo.MetadataMaxAge(noticeTime),
+		kgo.OnOffsetsFetched(s.examineOffsets), kgo.AdjustFetchOffsetsFn(s.dropStaleOffsets), kgo.MetadataMaxAge(noticeTime),
 		kgo.TransactionalID(r.Group+"-"+rand.Text()), kgo.TransactionTimeout(transactionTime), kgo.ProducerBatchMaxBytesFn(s.limit),
 	)...)
 	if err != nil {
