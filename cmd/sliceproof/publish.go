@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -68,6 +69,9 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	}
 	if err := takesCodes(file.File); err != nil {
 		con.note("warning: %s: %v. Otherwise tell its tenants to send the codes of training", c.File, err)
+	}
+	if err := onnx.CheckPreparer(file.File); err != nil {
+		con.note("warning: %s: %v", c.File, err)
 	}
 	noteExactForm(con, c.File, file.File)
 	con.note("uploading, and proving a trial batch")

@@ -40,6 +40,7 @@ var steps = []step{
 	findSuccessors,
 	switchToSuccessors,
 	dropUnneededSuccessors,
+	warnOfEarlierPreparations,
 	addRoles,
 	drawBackupKey,
 	useThisProgram,
