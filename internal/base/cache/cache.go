@@ -11,16 +11,22 @@ import (
 	"time"
 )
 
-// maxLoads bounds a cache's loads in progress, and with them the memory and the
+// maxLoads bounds a lane's loads in progress, and with them the memory and the
 // cores that callers can take by asking for what it doesn't hold.
 const maxLoads = 4
+
+// A Lane is a queue of loads, of which maxLoads are in progress at once. Loads that may be slow get one of their own, so that they hold up no others.
+type Lane chan struct{}
+
+// NewLane returns an empty one.
+func NewLane() Lane { return make(Lane, maxLoads) }
 
 // A Cache holds values up to a total size, and evicts the one
 // least recently used. Callers that miss together share one load.
 type Cache[K comparable, V any] struct {
 	capacity int
 	loadTime time.Duration
-	loads    chan struct{}
+	lane     Lane
 
 	mu      sync.Mutex
 	entries map[K]*entry[K, V]
@@ -39,19 +45,24 @@ type entry[K comparable, V any] struct {
 
 // New returns a cache that gives each load loadTime, its wait for the other loads included. Zero is for loads that have a bound of their own.
 func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
-	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, loads: make(chan struct{}, maxLoads), entries: map[K]*entry[K, V]{}}
+	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, lane: NewLane(), entries: map[K]*entry[K, V]{}}
 }
 
 // Get returns key's value, calling load for it and its size if need be. An error
 // is not remembered.
 func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
+	return c.GetIn(ctx, c.lane, key, load)
+}
+
+// GetIn is Get for a load that is to wait in another lane than the cache's own. It shares any load of the key that has begun.
+func (c *Cache[K, V]) GetIn(ctx context.Context, lane Lane, key K, load func(context.Context) (V, int, error)) (value V, err error) {
 	c.mu.Lock()
 	e := c.entries[key]
 	switch {
 	case e == nil:
 		e = &entry[K, V]{key: key, loaded: make(chan struct{})}
 		c.entries[key] = e
-		go c.fill(e, load)
+		go c.fill(e, lane, load)
 	case e.element != nil:
 		c.order.MoveToFront(e.element)
 	}
@@ -97,7 +108,7 @@ func (c *Cache[K, V]) Touch(key K) (size int) {
 
 // fill has a context of its own, so that the first caller's hanging up doesn't
 // fail the others.
-func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, error)) {
+func (c *Cache[K, V]) fill(e *entry[K, V], lane Lane, load func(context.Context) (V, int, error)) {
 	defer close(e.loaded)
 	ctx, cancel := context.Background(), func() {}
 	if c.loadTime > 0 {
@@ -105,15 +116,18 @@ func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, e
 	}
 	defer cancel()
 	select {
-	case c.loads <- struct{}{}:
+	case lane <- struct{}{}:
 		e.value, e.size, e.err = load(ctx)
-		<-c.loads
+		<-lane
 	case <-ctx.Done():
 		e.err = ctx.Err()
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.entries[e.key] != e { // it has been cleared
+		return
+	}
 	if e.err != nil {
 		delete(c.entries, e.key)
 		return
@@ -139,13 +153,13 @@ func (c *Cache[K, V]) Remove(key K) {
 	}
 }
 
-// Clear evicts every value. Loads in progress go on.
+// Clear evicts every value. A load in progress goes on for the callers that it has, and its value is not kept.
 func (c *Cache[K, V]) Clear() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.order.Len() > 0 {
-		c.evict(c.order.Back())
-	}
+	clear(c.entries)
+	c.order.Init()
+	c.size = 0
 }
 
 // Size is the sum of the sizes of the values held.

@@ -59,3 +59,16 @@ func TestCallersShareALoadThatOutlivesTheFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestALoadDoesNotOutlastAClearing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New[int, int](20, time.Minute)
+		go c.Get(t.Context(), 1, func(context.Context) (int, int, error) { time.Sleep(time.Second); return 1, 1, nil })
+		synctest.Wait()
+		c.Clear()
+		later, _ := c.Get(t.Context(), 1, func(context.Context) (int, int, error) { return 2, 1, nil })
+		if time.Sleep(time.Minute); later != 2 || c.Held(1) != 2 || c.Size() != 1 {
+			t.Errorf("a later caller gets %d, and the cache holds %d in %d bytes", later, c.Held(1), c.Size())
+		}
+	})
+}

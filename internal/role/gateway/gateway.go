@@ -115,7 +115,7 @@ func newGateway(
 	g.refused.MaxWait = min(g.deadline/6, 15*time.Second)
 	g.lease = lease.New(lease.Config{
 		Direct: direct,
-		Node:   config, Credentials: credentials, Stores: direct, Log: log, Slack: reached.Slack, OnTokens: g.divideBudget,
+		Node:   config, Credentials: credentials, Stores: direct, Log: log, Slack: reached.Slack, OnTokens: g.divideBudget, OnLosses: g.hearOfLosses,
 	})
 	g.tokens, g.resources.Lease = g.lease.Tokens, g.lease.Check
 	g.tokens.Now, g.issuers = clock.Now, issuers.New(g.tokens, log)
@@ -124,7 +124,7 @@ func newGateway(
 
 	versions := catalog.New(stores)
 	g.results = results.NewReader(results.Config{
-		Stores: stores, Open: stores.Open, SegmentOf: stores.SegmentOf, Retention: stores, Catalog: versions, Log: log, VerifySeal: receipt.Statement.Verify,
+		Stores: stores, Open: stores.Open, Index: stores, Retention: stores, Catalog: versions, Log: log, VerifySeal: receipt.Statement.Verify,
 		Stopping: g.stopping, Stopped: g.stopped,
 	})
 	stores.Bodies = g.results.Body

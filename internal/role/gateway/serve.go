@@ -94,3 +94,10 @@ func (g *gateway) peerHandler() http.Handler {
 
 // divideBudget gives a reserve to each holder of a token, and one to the admin.
 func (g *gateway) divideBudget() { g.resources.Divide(g.tokens.Holders() + 1) }
+
+// hearOfLosses drops what has been read of segments that may have been given up since, and whose IDs may become free.
+func (g *gateway) hearOfLosses(serial uint64) {
+	if g.vault.HearOfLosses(serial) {
+		g.results.DropCaches()
+	}
+}

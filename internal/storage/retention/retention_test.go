@@ -410,13 +410,17 @@ func TestOutcomesAgeAgainOnceALossIsGivenUp(t *testing.T) {
 	}
 }
 
+type leaseless struct{ store.Burier }
+
+func (leaseless) AwaitLeases(context.Context, uint64) error { return nil }
+
 // giveUp records the loss of some segments, if there are any.
 func (w *world) giveUp(first, last uint64) {
 	var found vault.Losses
 	for number := first; number <= last; number++ {
 		found.Segments = append(found.Segments, store.LostSegment{Number: number, Buried: true})
 	}
-	if err := w.newVault().GiveUp(w.ctx, nil, found); err != nil {
+	if err := w.newVault().GiveUp(w.ctx, leaseless{}, found); err != nil {
 		panic(err)
 	}
 }

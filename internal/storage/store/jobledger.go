@@ -176,7 +176,7 @@ func (j *JobStatus) Lose(head uint64, pieces []Digest) bool {
 	if len(j.Runs) == had && !slices.ContainsFunc(j.Pieces, func(p Piece) bool { return slices.Contains(pieces, p.Hash) }) {
 		return false
 	}
-	j.Lost, j.Pieces = true, nil
+	j.Lost, j.LostIn, j.Pieces = true, head+1, nil
 	return true
 }
 

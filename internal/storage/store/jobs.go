@@ -138,17 +138,19 @@ type JobStatus struct {
 	Lost bool
 	// GivenUp says that the job is Lost by a notice in the log, and that nothing was undone. So its record is still its own.
 	GivenUp bool `cbor:",omitempty"`
+	// LostIn is the segment with which a Lost job expires, if no line of it has an outcome.
+	LostIn uint64 `cbor:",omitempty"`
 }
 
 // Open reports whether some line is yet to be decided.
 func (j *JobStatus) Open() bool { return !j.Lost && j.Done+j.Failed < j.Lines }
 
-// Ended returns the last segment that has one of its lines, or 0 while it is open. The job's record is deleted when that expires.
+// Ended returns the last segment that has one of its lines, or else LostIn, which is 0 while it is open. The job's record is deleted when that expires.
 func (j *JobStatus) Ended() (segment uint64) {
 	for i := 0; i < len(j.Runs) && !j.Open(); i++ {
 		segment = max(segment, j.Runs[i].Segment)
 	}
-	return segment
+	return cmp.Or(segment, j.LostIn)
 }
 
 // Run returns the one that has a line, if that is decided.

@@ -31,6 +31,8 @@ type Lease struct {
 	Sum uint64
 	// Partial says that one of the majority is not voting. Its disk may be old, so they are sure to have only the final revocations.
 	Partial bool
+	// LossSerial is the Serial of the keyring's GivenUp, as far as the majority have heard.
+	LossSerial uint64
 }
 
 // A Mark names a committed state. Stores that have not reached it have lost something that they had acknowledged.

@@ -6,7 +6,8 @@ package store
 //  1. Only a blob is given up of which every store, and any bucket, has just said that it has no sound copy.
 //  2. A notice in the log names the loss before anything else is done. So an auditor sees each loss, and no ID is freed in silence.
 //  3. The keyring then lists the segment. The keyring goes wherever the log does, so whatever reads the log can ask GivenUp.Has.
-//  4. Last, the storage buries the segment: it keeps the segment's Remains in its place. So the chain and the transparency log stay whole,
+//  4. Every lease that does not tell of the loss ends. So no gateway still answers for a freed ID from its cache.
+//  5. Last, the storage buries the segment: it keeps the segment's Remains in its place. So the chain and the transparency log stay whole,
 //     and the IDs stay spent unless every copy of those is lost too.
 //
 // A piece needs no entry in the keyring, since no job names it once it has been given up.
@@ -15,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 )
 
@@ -33,12 +35,33 @@ type GivenUp struct {
 	Losses []Loss // in order
 	// Notice is a segment with the notices of all the Losses. If a go-on undoes that segment, the list no longer holds.
 	Notice Head
+	// Serial is that of the keyring in which the list last changed.
+	Serial uint64 `cbor:",omitempty"`
 }
 
 // Has reports whether a segment has been given up.
 func (g GivenUp) Has(segment uint64) bool {
 	_, found := g.find(segment)
 	return found
+}
+
+// Frees reports whether a segment has been given up with its IDs. If it comes back, some of those may have later outcomes too.
+func (g GivenUp) Frees(segment uint64) bool {
+	i, found := g.find(segment)
+	return found && g.Losses[i].FreesIDs
+}
+
+// Freed yields each segment that has been given up with its IDs.
+func (g GivenUp) Freed() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, l := range g.Losses {
+			for segment := l.First; l.FreesIDs && segment <= l.Last; segment++ {
+				if !yield(segment) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Next returns the first segment from one on that has not been given up.
@@ -92,6 +115,8 @@ type Burier interface {
 	LostSegments(ctx context.Context, first, last uint64) ([]LostSegment, error)
 	// LostPieces searches for some pieces. One whose lines have been decided meanwhile may seem lost.
 	LostPieces(ctx context.Context, pieces []Digest) ([]Digest, error)
+	// AwaitLeases returns once every lease that is granted from then on has at least some LossSerial, which the keyring has.
+	AwaitLeases(ctx context.Context, lossSerial uint64) error
 	// Bury takes a segment that the keyring lists, and all before which have copies or have been buried. It may be repeated.
 	Bury(ctx context.Context, segment Heading) error
 	// GiveUpJobs applies JobStatus.GiveUp to every open job.
@@ -99,11 +124,11 @@ type Burier interface {
 }
 
 // GiveUp ends an open job that waits only for lost pieces, and reports whether it did. A job with any other piece goes on, since
-// those lines can still get their outcomes.
-func (j *JobStatus) GiveUp(lost []Digest) bool {
+// those lines can still get their outcomes. The log has the notice of the loss, and ends at head.
+func (j *JobStatus) GiveUp(head uint64, lost []Digest) bool {
 	if !j.Open() || slices.ContainsFunc(j.Pieces, func(p Piece) bool { return !slices.Contains(lost, p.Hash) }) {
 		return false
 	}
-	j.Lost, j.GivenUp, j.Pieces = true, true, nil
+	j.Lost, j.GivenUp, j.LostIn, j.Pieces = true, true, head, nil
 	return true
 }

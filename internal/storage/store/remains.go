@@ -16,6 +16,8 @@ type Remains struct {
 	// Jobs are the ledger's records of those with lines in the segment. Only a bucket keeps them.
 	Jobs  []JobStatus `cbor:",omitempty"`
 	Filed []JobStatus `cbor:",omitempty"`
+	// LacksIDs says that the Keys are lost, though the Usage may be known.
+	LacksIDs bool `cbor:",omitempty"`
 }
 
 // A LostBody is the error with which Blobs give what they can of a segment.

@@ -9,14 +9,41 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
+// HearOfLosses takes the LossSerial of a lease, and reports whether that is news. Only one goroutine at a time may call it.
+func (v *Vault) HearOfLosses(serial uint64) (news bool) {
+	if news = serial > v.lossesHeard.Load(); news {
+		v.lossesHeard.Store(serial)
+	}
+	return news
+}
+
+// GivenUp returns the losses that the process knows of. It first reads the keyring again if a lease has told of later ones.
+// Until that succeeds, their segments are only unavailable.
+func (v *Vault) GivenUp(ctx context.Context) (none store.GivenUp) {
+	if heard := v.lossesHeard.Load(); heard > v.lossesRead.Load() {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if ring := v.known(); ring != nil && ring.Record().Serial >= heard {
+			v.lossesRead.Store(heard)
+		} else if _, err := v.StoredRing(ctx); err == nil {
+			v.lossesRead.Store(heard)
+		}
+	}
+	if ring := v.known(); ring != nil {
+		return ring.Record().GivenUp
+	}
+	return none
+}
+
 // Segment adds store.ErrGivenUp to the error for a segment that has been. It still asks for that segment, since a copy may have come back.
 func (v *Vault) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
-	if ring := v.known(); ring == nil || !ring.Record().GivenUp.Has(number) {
+	if !v.GivenUp(ctx).Has(number) {
 		return v.Store.Segment(ctx, number)
 	}
 	s, err := v.Store.Segment(store.Unasked(ctx), number)
@@ -114,6 +141,9 @@ func (v *Vault) GiveUp(ctx context.Context, below store.Burier, found Losses) er
 	steps := []func(context.Context) error{
 		func(ctx context.Context) error { return v.recordSegments(ctx, found.Segments) },
 	}
+	if len(found.Segments) > 0 {
+		steps = append(steps, func(ctx context.Context) error { return v.outlastLeases(ctx, below) })
+	}
 	for _, s := range found.Segments {
 		if !s.Buried {
 			steps = append(steps, func(ctx context.Context) error { return below.Bury(ctx, *s.Heading) })
@@ -126,6 +156,18 @@ func (v *Vault) GiveUp(ctx context.Context, below store.Burier, found Losses) er
 		}
 	}
 	return nil
+}
+
+// outlastLeases returns once no gateway can answer without having heard of the keyring's losses.
+func (v *Vault) outlastLeases(ctx context.Context, below store.Burier) error {
+	ring, err := v.Keyring(ctx, store.LatestKeyring)
+	if err == nil {
+		err = below.AwaitLeases(ctx, ring.GivenUp.Serial)
+	}
+	if err == nil && !process.Sleep(ctx, store.LeaseEnd) {
+		err = store.Unavailable(ctx.Err())
+	}
+	return err
 }
 
 // givenUp returns the stored keyring's list, unless a go-on has undone its notice.
@@ -175,6 +217,7 @@ func (v *Vault) setGivenUp(ctx context.Context, g store.GivenUp) error {
 	return v.change(ctx, func(ring *keyring.Ring, master keyring.Key) store.Keyring {
 		next := ring.Wrap(master)
 		next.GivenUp = g
+		next.GivenUp.Serial = next.Serial
 		return next
 	})
 }

@@ -105,10 +105,31 @@ func (v *Vault) tryRead(ctx context.Context, key store.Key) (store.Status, error
 	return v.showStatus(ctx, key, status)
 }
 
-// SegmentOf returns the number of the one that decides a request, or 0. It does not read that segment.
-func (v *Vault) SegmentOf(ctx context.Context, key store.Key) (uint64, error) {
-	status, _, err := v.readStored(ctx, key)
-	return status.Segment, err
+// Places returns the State and the Segment of some of a tenant's requests, of which it reads so many at once. It reads no segment,
+// so it also answers for an outcome that can't be read.
+func (v *Vault) Places(ctx context.Context, tenant string, ids []string, atOnce int) (places []store.Status, err error) {
+	expired := *v.expired.Load()
+	if v.Retention > 0 {
+		if expired, err = v.Expired(ctx); err != nil {
+			return nil, err
+		}
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(atOnce)
+	places = make([]store.Status, len(ids))
+	for i, id := range ids {
+		reading.Go(func() (err error) {
+			places[i], err = untilUnexpired(ctx, func() (store.Status, error) {
+				status, _, err := v.readStored(ctx, store.Key{Tenant: tenant, ID: id})
+				if err == nil && status.State == store.Decided && status.Segment <= expired.Segment {
+					err = store.ErrExpired
+				}
+				return store.Status{State: status.State, Segment: status.Segment}, err
+			})
+			return err
+		})
+	}
+	return places, reading.Wait()
 }
 
 // readStored returns what the stores say of a request, and whether they were asked for its ID in the clear.

@@ -29,6 +29,8 @@ type Vault struct {
 	unhashed sync.Map                       // the store.Keys of the open requests of release 0.1.0 that Follow has met
 
 	lastFinish atomic.Int64 // how long it took
+	// lossesHeard is the latest LossSerial of a lease. lossesRead is the latest that the known ring covers.
+	lossesHeard, lossesRead atomic.Uint64
 }
 
 // A Clock is a wallclock.Clock.

@@ -55,10 +55,13 @@ func (c *chain) extend(report *Report, number uint64, f findings) error {
 	}
 	c.upgraded = c.upgraded || !f.dense
 	c.enter(report, number, f.incarnation)
-	before := c.deleted.expired
+	before, losses := c.deleted.expired, len(c.deleted.givenUp)
 	if c.deleted.extend(report, number, f); c.deleted.expired != before {
 		c.jobs.expire(c.deleted.expired)
 		c.repeats.expire(c.deleted.expired.Segment, number)
+	}
+	for _, loss := range c.deleted.givenUp[losses:] {
+		c.repeats.lose(loss, number)
 	}
 	if f.unbound && number > c.forIDs && !c.covered(number) && !c.needsCheckpoint && slices.ContainsFunc(c.Heads, func(h Head) bool { return h.Number >= number }) {
 		c.needsCheckpoint = true

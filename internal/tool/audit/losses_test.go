@@ -67,3 +67,18 @@ func TestALossExcusesNoAcceptance(t *testing.T) {
 	l := Log{Source: lossy{h}, Last: h.Size(), Acceptances: []logproof.Acceptance{{Tenant: "acme", ID: "a", Time: march}}}
 	finds(t, "no outcome", must(l.Audit(t.Context(), Options{})))
 }
+
+// The first segment has come back, so the audit reads both outcomes.
+func TestAnIDThatALossHasFreedMayHaveALaterOutcome(t *testing.T) {
+	const twice = "already has an outcome"
+	freeing, keeping := notices(logproof.Loss{First: 1, Last: 1, FreesIDs: true}), notices(logproof.Loss{First: 1, Last: 1})
+	first := func() *logtest.History { return logtest.New().Fail(march, "acme", "a") }
+	for h, want := range map[*logtest.History]string{
+		first().Decide(april, freeing).Fail(april, "acme", "a"): "",
+		first().Decide(april, keeping).Fail(april, "acme", "a"): twice,
+		first().Fail(april, "acme", "a").Decide(april, freeing): twice,
+	} {
+		l := Log{Source: h, Last: h.Size()}
+		finds(t, want, must(l.Audit(t.Context(), Options{})))
+	}
+}

@@ -8,12 +8,24 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/twice"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // repeats finds the requests that have two outcomes. It is given the segments in order.
 type repeats struct {
 	twice.Sorter
 	expiries []Span // from the last segment that each deleted to the one that has its notice
+	// freeing has the first notice of each loss that has freed its IDs. Such a segment may have come back since.
+	freeing map[logproof.Loss]uint64
+}
+
+func (r *repeats) lose(l logproof.Loss, notice uint64) {
+	if r.freeing == nil {
+		r.freeing = map[logproof.Loss]uint64{}
+	}
+	if l.FreesIDs {
+		r.freeing[l] = cmp.Or(r.freeing[l], notice)
+	}
 }
 
 func (r *repeats) expire(last, notice uint64) { r.expiries = append(r.expiries, Span{last, notice}) }
@@ -32,8 +44,13 @@ func noRoom(err error) error {
 	return outage{fmt.Errorf("an audit needs 32 bytes for each outcome in the folder that TMPDIR names: %w", err)}
 }
 
-// freed reports whether one segment had expired when a later one was made.
+// freed reports whether one segment had expired, or been given up with its IDs, when a later one was made.
 func (r *repeats) freed(earlier, later uint64) bool {
+	for l, notice := range r.freeing {
+		if l.First <= earlier && earlier <= l.Last && notice < later {
+			return true
+		}
+	}
 	i, _ := slices.BinarySearchFunc(r.expiries, earlier, func(e Span, segment uint64) int { return cmp.Compare(e.First, segment) })
 	return i < len(r.expiries) && r.expiries[i].Last <= later
 }

@@ -125,7 +125,7 @@ func (c *Call) SendProblem(p *problem.Problem) {
 	status := statuses[p.Kind]
 	c.write(status, "application/problem+json", Encode(api.Problem{
 		Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail, Error: p.Detail,
-		ExpiredUntil: p.ExpiredUntil, ExpiredLines: p.ExpiredLines, After: p.After, Revision: p.Revision,
+		ExpiredUntil: p.ExpiredUntil, ExpiredLines: p.ExpiredLines, LostLines: p.LostLines, After: p.After, Revision: p.Revision,
 	}))
 }
 

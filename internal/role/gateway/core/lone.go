@@ -3,10 +3,7 @@ package core
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/caller"
@@ -128,7 +125,7 @@ func (co *Core) Find(c *caller.Caller, id string) (store.Status, error) {
 	return status, cmp.Or(err, c.CheckToken())
 }
 
-// Known returns those of some IDs that the caller has spent.
+// Known returns those of some IDs that the caller has spent, even if their outcomes are lost.
 func (co *Core) Known(c *caller.Caller, ids []string) ([]string, error) {
 	if err := admit(c); err != nil {
 		return nil, err
@@ -140,20 +137,17 @@ func (co *Core) Known(c *caller.Caller, ids []string) ([]string, error) {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(atOnce)
-	known := make([]string, len(ids))
-	for i, id := range ids {
-		reading.Go(func() error {
-			status, err := co.intake.Stores.Read(ctx, store.Key{Tenant: c.Tenant, ID: id})
-			if status.Known() {
-				known[i] = id
-			}
-			return err
-		})
+	places, err := co.results.Index.Places(ctx, c.Tenant, ids, atOnce)
+	if err != nil {
+		return nil, err
 	}
-	err := reading.Wait()
-	return slices.DeleteFunc(known, func(id string) bool { return id == "" }), err
+	known := []string{}
+	for i, id := range ids {
+		if places[i].Known() {
+			known = append(known, id)
+		}
+	}
+	return known, nil
 }
 
 // Outcome describes a request that has been found.

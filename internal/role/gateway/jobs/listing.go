@@ -14,6 +14,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
@@ -60,34 +62,37 @@ func (h *Handler) Requests(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	var positions []store.Position
-	err = h.Results.AwaitTenant(c.Context(), c.Tenant, time.Now().Add(c.Wait), func(ctx context.Context) (_ bool, err error) {
-		positions, err = h.Stores.Positions(ctx, c.Tenant, p.at.Position, p.most+1)
-		return len(positions) > 0, err
-	})
-	if err := cmp.Or(err, c.CheckToken()); err != nil {
-		return err
-	}
 	p.Unsent, p.between = []byte(`{"data":[`), ","
-	began := time.Now()
-	for _, position := range positions {
-		if !p.until.IsZero() && position.Time >= store.PositionAt(p.until, 0).Time {
-			break
-		}
-		if p.more = p.count == p.most || p.count > 0 && time.Since(began) > pageTime; p.more {
-			break
-		}
-		if err := p.addSegment(position); errors.Is(err, store.ErrExpired) || errors.Is(err, store.ErrGivenUp) {
-			p.more = true // unless a later segment says otherwise
-		} else if err != nil && p.count == 0 {
-			return err
-		} else if err != nil { // which the next page will meet, if it lasts
-			p.more = true
-			break
-		}
+	err = h.Results.AwaitTenant(c.Context(), c.Tenant, time.Now().Add(c.Wait), func(context.Context) (bool, error) { return p.fill() })
+	if err != nil {
+		return err
 	}
 	p.Unsent = fmt.Appendf(p.Unsent, `],"after":%q,"closed":%t,"has_more":%t}`+"\n", p.at, closed, p.more)
 	return p.End(nil)
+}
+
+// fill adds the outcomes that the log has now, and moves the cursor past any gaps. It reports whether there is no need to wait for more.
+func (p *page) fill() (enough bool, _ error) {
+	began, from := time.Now(), p.at
+	for position, err := range p.Results.Positions(p.call.Context(), p.call.Tenant, p.at.Position, p.most+1) {
+		periodHasEnded := err == nil && !p.until.IsZero() && position.Time >= store.PositionAt(p.until, 0).Time
+		if periodHasEnded {
+			return true, nil
+		}
+		if p.more = p.count == p.most || p.at != from && time.Since(began) > pageTime; p.more {
+			break
+		}
+		if err == nil {
+			err = p.addSegment(position)
+		}
+		if err != nil && p.count == 0 {
+			return false, err
+		}
+		if p.more = p.more || err != nil; p.more { // the next page meets the error, if it lasts
+			break
+		}
+	}
+	return p.more || p.count > 0, nil
 }
 
 // isClosed reports whether a period can gain no outcome. The log's times never go back, so that is so once it has reached the period's end.
@@ -132,18 +137,17 @@ func (h *Handler) newPage(c *call.Call) (*page, error) {
 func (p *page) addSegment(position store.Position) error {
 	ctx, cancel := p.call.StoreContext()
 	defer cancel()
-	segment, err := p.Results.Body(ctx, p.call.Tenant, position.Segment)
+	entry, err := p.Results.Entry(ctx, p.call.Tenant, position.Segment)
 	if err != nil && problem.Explain(err).Kind == problem.Unavailable { // only the caller may decide that its list need not be whole
 		past := cursor{Incarnation: p.at.Incarnation, Position: position}
 		past.Segment++
 		return errors.Join(problem.New(problem.Unavailable, "your next outcomes can't be read now; ask again, or leave them out with after=%s", past), err)
 	} else if err != nil {
 		return err
+	} else if entry.Gap == keyring.ErrErased { // which ends all that the tenant has
+		return entry.Gap
 	}
-	rows, err := segment.Rows(p.call.Tenant)
-	if err != nil {
-		return err
-	}
+	rows := entry.Rows // of which a gap has none
 	if position != p.at.Position {
 		p.at.Position, p.at.Rows = position, 0
 	}
@@ -154,11 +158,14 @@ func (p *page) addSegment(position store.Position) error {
 	for i := int(p.at.Rows); i < len(rows) && p.count+len(statuses) < p.most; i++ {
 		statuses = append(statuses, rows[i].Status(position.Segment))
 	}
-	at, all, before := segment.Time.UTC(), len(rows), p.count
+	at, all, before := entry.Time.UTC(), len(rows), p.count
 	err = p.add(statuses, func(status store.Status, line api.Line) any {
 		return api.Listed{Time: at, Model: status.Header.ModelName, Outcome: line.Outcome, Evidence: line.Evidence}
 	})
 	p.at.Rows += uint32(p.count - before)
+	if results.GapOf(err) != nil { // the segment has gone while it was being sent
+		all, err = 0, nil
+	}
 	if p.more = int(p.at.Rows) < all; !p.more {
 		p.at.Segment, p.at.Rows = p.at.Segment+1, 0
 	}

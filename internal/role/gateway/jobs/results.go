@@ -1,8 +1,6 @@
 package jobs
 
 import (
-	"cmp"
-	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -36,36 +34,37 @@ func (h *Handler) Lines(c *call.Call) error {
 	}
 }
 
-// addLines adds the decided lines from one on, and returns the first that it has not added.
+// addLines adds the decided lines from one on, and returns the first that it has not added. A gap ends the answer.
+// Its refusal counts the lines in a row that are gone for the same reason, so that the caller can ask for the later ones.
 func (a *answer) addLines(job *store.JobStatus, next int) (int, error) {
-	for run, decided := job.Run(next); decided; run, decided = job.Run(next) {
-		run.Span = store.Span{First: next, Count: run.End() - next}
-		if err := a.hold(run.Count, 0); err != nil {
-			return next, err
-		}
-		statuses, err := a.Results.Run(a.call.Context(), job.Key, run)
-		if errors.Is(err, store.ErrExpired) {
-			return next, a.countExpired(job, run)
+	var gap error
+	gone := 0
+	for e, err := range a.Results.Runs(a.call.Context(), job, next, func(run store.Run) error { return a.hold(run.Count, 0) }) {
+		if gap != nil && (err != nil || e.Gap != gap) {
+			break
 		} else if err != nil {
 			return next, err
 		}
-		next = run.End()
-		if err := a.add(statuses, func(_ store.Status, line api.Line) any { return line }); err != nil {
+		if gap = e.Gap; gap != nil && a.count > 0 { // the answer has begun, so only the next call can be refused
+			break
+		} else if gap != nil {
+			gone += e.Run.Count
+			continue
+		}
+		next = e.Run.End()
+		if err := a.add(e.Lines, func(_ store.Status, line api.Line) any { return line }); err != nil {
 			return next, err
 		}
 	}
-	return next, nil
-}
-
-// countExpired returns the refusal for a run that has expired. It counts the following runs that have too.
-func (a *answer) countExpired(job *store.JobStatus, first store.Run) error {
-	ctx, cancel := a.call.StoreContext()
-	defer cancel()
-	expired, err := a.Stores.Expired(ctx)
-	p := *problem.Explain(store.ErrExpired)
-	p.ExpiredLines = first.Count
-	for run, decided := job.Run(first.End()); decided && run.Segment <= expired.Segment; run, decided = job.Run(run.End()) {
-		p.ExpiredLines += run.Count
+	if gap == nil {
+		return next, nil
 	}
-	return cmp.Or(err, error(&p))
+	p := *problem.Explain(gap)
+	switch gap {
+	case store.ErrExpired:
+		p.ExpiredLines = gone
+	case store.ErrGivenUp:
+		p.LostLines = gone
+	}
+	return next, &p
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Slack func() time.Duration
 	// OnTokens, if it is not nil, is called when the tokens have changed.
 	OnTokens func()
+	// OnLosses, if it is not nil, is given each lease's LossSerial before that lease holds, by one goroutine at a time.
+	OnLosses func(serial uint64)
 }
 
 // A Holder keeps a node's lease, and the tokens that come with it. It is safe for concurrent use.
@@ -122,7 +124,9 @@ func (h *Holder) Renew(ctx context.Context) error {
 	if h.failure = err; err != nil {
 		return err
 	}
-	h.silent, h.held = time.Time{}, *lease
+	if h.silent, h.held = (time.Time{}), *lease; h.OnLosses != nil {
+		h.OnLosses(lease.LossSerial)
+	}
 	// Another gateway may still have a lease from the incarnation before. The first has none before it, and one
 	// that is in the saved mark has been waited out already.
 	if in := lease.Mark.Incarnation; in != h.mark.Incarnation && in.Counter > 1 {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -43,6 +44,7 @@ type Problem struct {
 	// These are as in an api.Problem.
 	ExpiredUntil time.Time
 	ExpiredLines int
+	LostLines    int
 	Revision     string
 	After        *int64
 }
@@ -93,7 +95,7 @@ func Explain(err error) *Problem {
 	case errors.Is(err, store.ErrWentBack):
 		return New(Unavailable, "the stores wait for an operator; send it again later")
 	case errors.Is(err, store.ErrGivenUp):
-		return New(RequestFailed, "the outcome is lost, as the operator has recorded in the log; send the request again under another ID").WithCode("outcome_lost")
+		return New(RequestFailed, "the outcome is lost, as the operator has recorded in the log; send the request again under another ID").WithCode(api.OutcomeLost)
 	case errors.Is(err, store.ErrExpired):
 		return New(NotFound, "%v", store.ErrExpired).WithCode(NoRequest)
 	case errors.Is(err, keyring.ErrErased): // as in a new cluster that has given the name a token, and then taken a backup

@@ -165,10 +165,10 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		paid := 0 // before it is made
 		if status.Failure == "" {
-			if !errors.Is(err, results.ErrUnsound) { // which no cache remembers
+			if !errors.Is(err, results.ErrUnsound) && !errors.Is(err, store.ErrGivenUp) { // which no cache remembers
 				b, err = h.Results.Result(ctx, status)
 			}
-			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) {
+			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) || errors.Is(err, store.ErrGivenUp) {
 				a.withheld, a.why = append(a.withheld, d.ID), err
 				continue
 			} else if err != nil {

@@ -2,8 +2,6 @@ package results
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -26,7 +24,11 @@ func (r *Reader) AwaitLine(ctx context.Context, job *store.JobStatus, line int, 
 }
 
 // A lineIndex has a hash of each of a job's IDs, in the order of the lines. The stores keep no such index, since few callers ask for one line.
-type lineIndex []uint32
+type lineIndex struct {
+	hashes []uint32
+	// givenUp are the segments whose lines it lacks, and which may come back.
+	givenUp []uint64
+}
 
 // A jobNumber names a job for good, whereas its name may be used again. After a go-on, two tenants' jobs may have one number.
 type jobNumber struct {
@@ -36,9 +38,7 @@ type jobNumber struct {
 
 var lineSeed = maphash.MakeSeed()
 
-// lostLine is in the place of a line whose segment has been given up. It is no ID's hash.
-const lostLine = 2
-
+// hashLine is never 0, which stands for a line that is gone.
 func hashLine(id string) uint32 { return uint32(maphash.String(lineSeed, id)) | 1 }
 
 // lineIndexTime allows for reading all of a large job's segments and pieces. The reading outlasts a caller who gives up.
@@ -51,17 +51,37 @@ func (r *Reader) Line(ctx context.Context, job *store.JobStatus, key store.Key) 
 		return 0, store.Status{}, err
 	}
 	for after := 0; ; {
-		i := slices.Index(index[after:], hashLine(key.ID))
-		if i < 0 && slices.Contains(index, lostLine) { // so the job may have had that ID
-			return 0, store.Status{}, store.ErrGivenUp
-		} else if i < 0 {
-			return 0, store.Status{}, nil
+		i := slices.Index(index.hashes[after:], hashLine(key.ID))
+		if i < 0 {
+			return r.lineAmong(ctx, key, index.givenUp)
 		}
 		after += i + 1
 		if status, err := r.lineIfAt(ctx, job, key, after); err != nil || status.Header.Key == key {
 			return after, status, err
 		}
 	}
+}
+
+// lineAmong is Line for the segments that were given up when the job's index was made. While any still is, the job may have had the ID.
+func (r *Reader) lineAmong(ctx context.Context, key store.Key, segments []uint64) (number int, status store.Status, lost error) {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	for _, in := range segments {
+		gap, err := r.visit(ctx, key.Tenant, in, func(s *segment) error {
+			row, err := s.Find(key)
+			if row != nil {
+				number, status = row.Line, row.Status(in)
+			}
+			return err
+		})
+		if err != nil || number > 0 {
+			return number, status, err
+		}
+		if gap == store.ErrGivenUp {
+			lost = gap
+		}
+	}
+	return 0, status, lost
 }
 
 // lineIfAt returns a line's status if it has that number. Otherwise it may return any other.
@@ -77,7 +97,7 @@ func (r *Reader) lineIfAt(ctx context.Context, job *store.JobStatus, key store.K
 				return err
 			}
 			defer r.finders.Release(1)
-			first, lines, err := r.linesAround(ctx, job, number)
+			first, lines, err := r.pieceAround(ctx, job, number)
 			if err == nil {
 				status = lines[number-first]
 			}
@@ -101,7 +121,7 @@ func (r *Reader) lineIndex(ctx context.Context, job *store.JobStatus) (lineIndex
 	get := func(ctx context.Context) (lineIndex, error) {
 		return r.lineIndexes.Get(ctx, key, func(ctx context.Context) (lineIndex, int, error) {
 			index, err := r.indexLines(ctx, job)
-			return index, 512 + 4*len(index), err
+			return index, 512 + 4*len(index.hashes) + 8*len(index.givenUp), err
 		})
 	}
 	if r.lineIndexes.Has(key) {
@@ -110,40 +130,44 @@ func (r *Reader) lineIndex(ctx context.Context, job *store.JobStatus) (lineIndex
 	return r.indexing.Do(ctx, job.Key.Tenant, key, get)
 }
 
-func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (lineIndex, error) {
+func (r *Reader) indexLines(ctx context.Context, job *store.JobStatus) (index lineIndex, _ error) {
 	count := job.Lines
 	for _, run := range job.Runs { // since a lost job may not know how many lines it had
 		count = max(count, run.End()-1)
 	}
-	index, known := make(lineIndex, count), make([]bool, count)
-	for i := range index {
-		if known[i] || job.Lost && !job.Decided(i+1) {
-			continue
+	index.hashes = make([]uint32, count)
+	enter := func(first int, lines []store.Status) {
+		for i, status := range lines {
+			index.hashes[first+i-1] = hashLine(status.Header.Key.ID)
 		}
-		first, lines, err := r.linesAround(ctx, job, i+1)
-		if run, decided := job.Run(i + 1); decided && (errors.Is(err, store.ErrExpired) || errors.Is(err, store.ErrGivenUp)) {
-			if errors.Is(err, store.ErrGivenUp) {
-				index[i] = lostLine
+	}
+	for line := 1; line <= count; line++ {
+		switch {
+		case index.hashes[line-1] != 0:
+		case job.Decided(line):
+			for e, err := range r.Runs(ctx, job, line, func(store.Run) error { return nil }) {
+				if err != nil {
+					return index, err
+				}
+				if e.Gap == store.ErrGivenUp && !slices.Contains(index.givenUp, e.Run.Segment) {
+					index.givenUp = append(index.givenUp, e.Run.Segment)
+				}
+				enter(e.Run.First, e.Lines)
+				line = e.Run.End() - 1
 			}
-			copy(known[run.First-1:], slices.Repeat([]bool{true}, run.Count))
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for j, status := range lines {
-			index[first+j-1], known[first+j-1] = hashLine(status.Header.Key.ID), true
+		case !job.Lost:
+			first, lines, err := r.pieceAround(ctx, job, line)
+			if err != nil {
+				return index, err
+			}
+			enter(first, lines)
 		}
 	}
 	return index, nil
 }
 
-// linesAround returns the statuses of a line's run, or else of its piece, and the number of the first.
-func (r *Reader) linesAround(ctx context.Context, job *store.JobStatus, line int) (first int, lines []store.Status, err error) {
-	if run, decided := job.Run(line); decided {
-		lines, err = r.Run(ctx, job.Key, run)
-		return run.First, lines, err
-	}
+// pieceAround returns the lines of an undecided line's piece, all as open, and the number of the first.
+func (r *Reader) pieceAround(ctx context.Context, job *store.JobStatus, line int) (first int, lines []store.Status, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	piece, _ := job.Piece(line)
@@ -156,27 +180,4 @@ func (r *Reader) linesAround(ctx context.Context, job *store.JobStatus, line int
 		lines = append(lines, store.Status{State: store.Open, Header: request.Header, Accepted: request.Accepted})
 	}
 	return piece.First, lines, err
-}
-
-// Run returns the statuses of some consecutive lines of a job that one segment decides.
-func (r *Reader) Run(ctx context.Context, job store.Key, run store.Run) ([]store.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
-	defer cancel()
-	s, err := r.segment(ctx, job.Tenant, run.Segment)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := s.Rows(job.Tenant)
-	lines := make([]store.Status, run.Count)
-	for i := range rows {
-		if row := &rows[i]; row.Line >= run.First && row.Line < run.End() && row.Header.Key.Job() == job {
-			lines[row.Line-run.First] = row.Status(run.Segment)
-		}
-	}
-	for i := 0; i < len(lines) && err == nil; i++ {
-		if !lines[i].Known() {
-			err = fmt.Errorf("segment %d lacks line %d of a job", run.Segment, run.First+i)
-		}
-	}
-	return lines, err
 }

@@ -16,6 +16,7 @@ type released [1 << 14]atomic.Pointer[release]
 type release struct {
 	store.Status
 	decided time.Time
+	drops   uint64 // as its segment has them
 }
 
 var keySeed = maphash.MakeSeed()
@@ -25,8 +26,10 @@ func (r *released) slot(key store.Key) *atomic.Pointer[release] {
 }
 
 // note remembers a status. Call it only once the status has been checked against its verified batch.
-func (r *released) note(status store.Status, decided time.Time) {
-	r.slot(status.Header.Key).Store(&release{status, decided})
+func (r *released) note(status store.Status, s *segment) {
+	if !s.freed {
+		r.slot(status.Header.Key).Store(&release{status, s.Time, s.drops})
+	}
 }
 
 func (r *released) find(key store.Key) *release {
@@ -34,10 +37,4 @@ func (r *released) find(key store.Key) *release {
 		return status
 	}
 	return nil
-}
-
-func (r *released) clear() {
-	for i := range r {
-		r[i].Store(nil)
-	}
 }

@@ -53,6 +53,10 @@ func (r *Result) HeadBytes(withCard bool) int {
 // out of what the first promise rests on.
 func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, error) {
 	h := status.Header
+	if isPlaceOnly(status) { // the segment may have come back, and the caller then asks again
+		_, err := r.segment(ctx, h.Key.Tenant, status.Segment)
+		return nil, cmp.Or(err, fmt.Errorf("segment %d: %w", status.Segment, ErrMisplaced))
+	}
 	card, err := r.Catalog.Card(ctx, h.Model)
 	if errors.Is(err, catalog.ErrForged) {
 		return nil, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err)
@@ -75,7 +79,7 @@ func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, erro
 		}
 		if row, _ := b.Find(h.Key); row != nil && row.Header == h && row.In(b.tree) {
 			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
-				r.released.note(status, b.Time)
+				r.released.note(status, b.segment)
 			}
 			return &Result{card, b.seal(), b.proofHash(), row, b.tree}, nil
 		}

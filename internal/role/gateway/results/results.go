@@ -27,8 +27,8 @@ type Config struct {
 	Stores store.Store
 	// Open is the vault's.
 	Open func(context.Context, *store.Segment) (*body.Body, error)
-	// SegmentOf is the vault's, or nil if no wait is to pass a segment that can't be read.
-	SegmentOf func(context.Context, store.Key) (uint64, error)
+	// Index is the vault, or nil if every segment can be read.
+	Index Index
 	// Retention is the vault too, or nil if nothing expires.
 	Retention Retention
 	Catalog   *catalog.Catalog
@@ -37,6 +37,12 @@ type Config struct {
 	VerifySeal func(s receipt.Statement, proof []byte) error
 	// Stopping is closed to end every wait but those of WaitOut, and Stopped to end those.
 	Stopping, Stopped <-chan struct{}
+}
+
+// An Index knows where the outcomes are, and which have been given up, without reading their segments.
+type Index interface {
+	Places(ctx context.Context, tenant string, ids []string, atOnce int) ([]store.Status, error)
+	GivenUp(context.Context) store.GivenUp
 }
 
 // Retention says whether what has been cached of a segment may still be served.
@@ -53,6 +59,7 @@ type Reader struct {
 	Config
 
 	segments  *cache.Cache[uint64, *segment] // by number
+	drops     atomic.Uint64                  // counts the calls of DropCaches
 	slow      atomic.Pointer[storedRead]     // the one that has outlasted its callers
 	outlines  outlines
 	holding   *semaphore.Weighted // counts the bytes of each Hold
@@ -66,9 +73,9 @@ type Reader struct {
 	next   atomic.Pointer[change]
 	waits  atomic.Int64
 
-	loading   quota.Loads[uint64, *segment] // for what is not cached
-	verifying quota.Loads[batchName, verifiedBatch]
-	searching quota.TenantLock // held while one segment is searched
+	atHand, cold lane // for what is not cached
+	verifying    quota.Loads[batchName, verifiedBatch]
+	searching    quota.TenantLock // held while one segment is searched
 
 	lineIndexes *cache.Cache[jobNumber, lineIndex]
 	indexing    quota.Loads[jobNumber, lineIndex]
@@ -87,6 +94,7 @@ func NewReader(config Config) *Reader {
 		finders:     semaphore.NewWeighted(maxWorkers),
 		verifiers:   make(chan struct{}, maxWorkers),
 	}
+	r.atHand.slots, r.atHand.prompt, r.cold.slots = cache.NewLane(), true, cache.NewLane()
 	r.next.Store(&change{done: make(chan struct{})})
 	return r
 }
@@ -94,7 +102,7 @@ func NewReader(config Config) *Reader {
 // Released returns the status of a result that was released lately, without asking the stores.
 func (r *Reader) Released(key store.Key) (store.Status, bool) {
 	found := r.released.find(key)
-	if found == nil || r.Retention != nil && !r.Retention.Young(context.Background(), found.decided) {
+	if found == nil || found.drops != r.drops.Load() || r.Retention != nil && !r.Retention.Young(context.Background(), found.decided) {
 		return store.Status{}, false
 	}
 	return found.Status, true
@@ -109,11 +117,12 @@ func (r *Reader) CachedBytes() int { return r.segments.Size() }
 // Idle reports whether nobody is waiting.
 func (r *Reader) Idle() bool { return r.waits.Load() == 0 }
 
-// DropCaches forgets all that has been read of the segments.
+// DropCaches forgets all that has been read of the segments. A call that still has a segment brings nothing of it back.
 func (r *Reader) DropCaches() {
+	r.drops.Add(1)
 	r.segments.Clear()
+	r.lineIndexes.Clear()
 	r.outlines.clear()
-	r.released.clear()
 }
 
 func (r *Reader) read(ctx context.Context, key store.Key) (store.Status, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/storage/body"
-	"github.com/sliceproof/sliceproof/internal/storage/keyring"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
@@ -18,34 +17,59 @@ const MaxSearch = 256
 func (r *Reader) Search(
 	ctx context.Context, tenant string, ids []string, after, until uint64,
 ) (_ uint64, statuses []store.Status, _ error) {
-	after, _, err := r.search(ctx, tenant, deciding(tenant, ids, &statuses), after, until)
+	after, _, err := r.search(ctx, tenant, r.deciding(tenant, ids, &statuses), after, until)
 	return after, statuses, err
 }
 
-// A match says whether a segment is the one that is sought.
-type match func(*segment) (bool, error)
+// A match says whether a segment is the one that is sought. It is given nil for a segment that has been given up.
+type match func(ctx context.Context, number uint64, s *segment) (bool, error)
 
-// deciding matches a segment that decides any of a tenant's IDs, and keeps their statuses.
-func deciding(tenant string, ids []string, statuses *[]store.Status) match {
-	return func(s *segment) (_ bool, err error) {
-		*statuses, err = s.decisions(tenant, ids)
-		return len(*statuses) > 0, err
+// deciding matches a segment that decides any of a tenant's IDs, and keeps their statuses. Those of a given-up segment are placeOnly.
+func (r *Reader) deciding(tenant string, ids []string, statuses *[]store.Status) match {
+	var places []store.Status
+	var placedAt uint64 // the head when those were read
+	return func(ctx context.Context, number uint64, s *segment) (_ bool, err error) {
+		own := ids
+		if s == nil || s.freed {
+			if head := r.head.Load(); number > placedAt {
+				if places, err = r.Index.Places(ctx, tenant, ids, placesAtOnce); err != nil {
+					return false, err
+				}
+				placedAt = head
+			}
+			own = nil
+			for i, id := range ids {
+				if places[i].Segment == number {
+					own = append(own, id)
+				}
+			}
+		}
+		if s != nil {
+			err = r.searching.Do(ctx, tenant, func() (err error) { *statuses, err = s.decisions(tenant, own); return err })
+			return len(*statuses) > 0, err
+		}
+		for _, id := range own {
+			*statuses = append(*statuses, placeOnly(number, store.Key{Tenant: tenant, ID: id}))
+		}
+		return len(own) > 0, nil
 	}
 }
+
+// placesAtOnce is for a wait that asks the index where its IDs are.
+const placesAtOnce = 64
 
 func (r *Reader) search(ctx context.Context, tenant string, sought match, after, until uint64) (_ uint64, found bool, _ error) {
 	for ; after < min(until, r.head.Load()) && !found; after++ {
 		if r.outlines.lacks(after+1, tenant) {
 			continue
 		}
-		s, err := r.segment(ctx, tenant, after+1)
-		if err == nil {
-			err = r.searching.Do(ctx, tenant, func() (err error) { found, err = sought(s); return err })
+		gap, err := r.visit(ctx, tenant, after+1, func(s *segment) (err error) { found, err = sought(ctx, after+1, s); return err })
+		if gap == store.ErrGivenUp { // whose IDs stay spent, unlike those of the other gaps
+			found, err = sought(ctx, after+1, nil)
 		}
-		switch {
-		case errors.Is(err, body.ErrMalformed): // which must not hide the segments after it
+		if errors.Is(err, body.ErrMalformed) { // which must not hide the segments after it
 			r.withheld.Add(1)
-		case err != nil && !errors.Is(err, keyring.ErrErased) && !errors.Is(err, store.ErrExpired) && !errors.Is(err, store.ErrGivenUp):
+		} else if err != nil {
 			return after, false, err
 		}
 	}

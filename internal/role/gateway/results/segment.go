@@ -16,6 +16,10 @@ type segment struct {
 	*body.Body
 	*outline
 	proofHash func() receipt.Digest
+	// drops is the Reader's from before the segment was read.
+	drops uint64
+	// freed says that the segment has come back after it was given up with its IDs. Only the index knows which are still its own.
+	freed bool
 
 	// A batch is verified when a result of it is first wanted, since a search passes over most segments.
 	trees sync.Map // of those that have been, by batchName
@@ -38,31 +42,21 @@ func FoundIn(ctx context.Context, segment uint64) context.Context {
 	return context.WithValue(ctx, foundIn{}, segment)
 }
 
-// segment returns store.ErrExpired for one that has.
+// segment returns store.ErrExpired for one that has, even if it is lost too.
 func (r *Reader) segment(ctx context.Context, tenant string, number uint64) (*segment, error) {
 	s, err := r.cachedSegment(ctx, tenant, number)
-	if err == nil && r.Retention != nil && ctx.Value(foundIn{}) != number {
+	switch {
+	case r.Retention == nil:
+	case err == nil && ctx.Value(foundIn{}) != number:
 		err = r.Retention.CheckKept(ctx, s.Segment)
+	case store.IsLoss(err) && number <= r.expired(ctx).Segment:
+		err = store.ErrExpired
 	}
 	return s, err
 }
 
-func (r *Reader) cachedSegment(ctx context.Context, tenant string, number uint64) (*segment, error) {
-	if held(ctx, number) != nil || r.segments.Has(number) {
-		return r.readThroughCache(ctx, number)
-	}
-	return r.loading.Do(ctx, tenant, number, func(ctx context.Context) (*segment, error) { return r.readThroughCache(ctx, number) })
-}
-
-// readThroughCache waits for no tenant's turn.
-func (r *Reader) readThroughCache(ctx context.Context, number uint64) (*segment, error) {
-	if s := held(ctx, number); s != nil {
-		return s, nil
-	}
-	return r.segments.Get(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) })
-}
-
 func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int, error) {
+	drops := r.drops.Load()
 	stored, err := r.readStored(ctx, number)
 	if err != nil {
 		return nil, 0, err
@@ -72,7 +66,7 @@ func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int,
 		return nil, 0, err
 	}
 	r.keepNew()
-	s := &segment{Body: b, outline: r.outlines.of(number, b.Tenants)}
+	s := &segment{Body: b, outline: r.outlines.of(number, b.Tenants), drops: drops, freed: r.Index != nil && r.Index.GivenUp(ctx).Frees(number)}
 	s.proofHash = sync.OnceValue(func() receipt.Digest { return sha256.Sum256(s.seal()) })
 	return s, s.Size(), nil
 }

@@ -29,7 +29,7 @@ func (r *Reader) readStored(ctx context.Context, number uint64) (*store.Segment,
 	}
 	// The earlier call may hang for good, so this one is made as well.
 	own := &storedRead{number: number, done: make(chan struct{})}
-	reading, cancel := context.WithTimeout(context.Background(), slowReadTime)
+	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowReadTime)
 	go func() {
 		defer close(own.done)
 		own.segment, own.err = r.Stores.Segment(reading, number)

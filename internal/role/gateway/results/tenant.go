@@ -11,7 +11,9 @@ import (
 // AwaitTenant calls read, and again after each new segment with outcomes of a tenant, until read has enough or the time is up.
 // So, like WaitAny, it costs the stores nothing while only others get results.
 func (r *Reader) AwaitTenant(ctx context.Context, tenant string, until time.Time, read func(context.Context) (enough bool, _ error)) error {
-	hasTenant := func(s *segment) (bool, error) { return slices.Contains(s.Tenants, tenant), nil }
+	hasTenant := func(_ context.Context, _ uint64, s *segment) (bool, error) {
+		return s == nil || slices.Contains(s.Tenants, tenant), nil
+	}
 	if _, known := r.Cursor(); !known && r.mayWait(ctx, until) {
 		if err := r.AskHead(ctx); err != nil {
 			return err

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -14,27 +12,22 @@ import (
 // segment it stays before it, and returns what the next one decides of the others. It reports whether it has got any further.
 func (r *Reader) passUnread(ctx context.Context, tenant string, ids []string, after uint64) (_ uint64, _ []store.Status, ok bool) {
 	head := r.head.Load()
-	if after >= head || r.SegmentOf == nil {
+	if after >= head || r.Index == nil {
 		return after, nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime/4)
 	defer cancel()
-	var reading errgroup.Group
-	reading.SetLimit(64)
-	segments := make([]uint64, len(ids))
-	for i, id := range ids {
-		reading.Go(func() (err error) { segments[i], err = r.SegmentOf(ctx, store.Key{Tenant: tenant, ID: id}); return err })
-	}
-	if reading.Wait() != nil {
+	places, err := r.Index.Places(ctx, tenant, ids, placesAtOnce)
+	if err != nil {
 		return after, nil, false
 	}
 	next := head + 1
-	for _, segment := range segments {
-		if segment > after+1 {
-			next = min(next, segment)
+	for _, place := range places {
+		if place.Segment > after+1 {
+			next = min(next, place.Segment)
 		}
 	}
-	if !slices.Contains(segments, after+1) {
+	if !slices.ContainsFunc(places, func(place store.Status) bool { return place.Segment == after+1 }) {
 		return next - 1, nil, true
 	}
 	_, statuses, err := r.Search(ctx, tenant, ids, next-1, next)

@@ -13,7 +13,7 @@ import (
 func (r *Reader) WaitAny(
 	ctx context.Context, tenant string, ids []string, after uint64, until time.Time,
 ) (_ uint64, statuses []store.Status, err error) {
-	after, err = r.waitFor(ctx, tenant, deciding(tenant, ids, &statuses), after, until)
+	after, err = r.waitFor(ctx, tenant, r.deciding(tenant, ids, &statuses), after, until)
 	if err != nil {
 		if passed, later, ok := r.passUnread(ctx, tenant, ids, after); ok {
 			return passed, later, nil
@@ -95,7 +95,9 @@ func (r *Reader) Await(ctx context.Context, status store.Status, after uint64, u
 	key := status.Header.Key
 	for status.State == store.Open && r.mayWait(ctx, until) {
 		_, found, err := r.WaitAny(ctx, key.Tenant, []string{key.ID}, after, until)
-		if len(found) > 0 {
+		if len(found) > 0 && isPlaceOnly(found[0]) {
+			return r.read(ctx, key)
+		} else if len(found) > 0 {
 			return found[0], nil
 		}
 		// The wait ended early, so the cursor is of no more use.

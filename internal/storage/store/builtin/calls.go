@@ -148,6 +148,8 @@ type Confirmation struct {
 	Voting bool
 	// Empty says that the store has no data, and is in no incarnation.
 	Empty bool `cbor:",omitempty"`
+	// LossSerial is that of a store.Lease.
+	LossSerial uint64 `cbor:",omitempty"`
 	// TellsNews says that the next call may give the complement of Sum. If its reply is OnlyNews, that has only the Tokens that are new.
 	TellsNews, OnlyNews bool `cbor:",omitempty"`
 }

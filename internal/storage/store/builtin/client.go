@@ -149,9 +149,11 @@ func hedge[Request, Reply any](
 				return nil, a.err
 			}
 			asking[a.store], tried[a.store] = false, true
-			if errors.Is(a.err, store.ErrCold) || errors.Is(a.err, store.ErrColdLost) {
+			if inBucket := errors.Is(a.err, store.ErrCold) || errors.Is(a.err, store.ErrColdLost); inBucket || store.IsPrompt(ctx) && store.IsLoss(a.err) {
 				if cold = a.err; silent == nil {
-					c.preferred.Store(int32(a.store))
+					if inBucket {
+						c.preferred.Store(int32(a.store))
+					}
 					silent = c.silentStores(ctx)
 				}
 			}

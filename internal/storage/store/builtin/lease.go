@@ -63,6 +63,7 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 			told[a.Sum] = a.Confirmation
 		}
 		lease.Partial = lease.Partial || !a.Voting
+		lease.LossSerial = max(lease.LossSerial, a.LossSerial)
 		for _, peer := range a.Stores {
 			latest = cluster.WithStore(latest, peer)
 		}
@@ -158,6 +159,11 @@ func (c *Client) Revoke(ctx context.Context, entries map[string]bool) error {
 // awaitApplied waits until all but so many stores have applied some changes, or ctx ends, and returns those that have not. A store
 // applies a change only once its own disk has it.
 func (c *Client) awaitApplied(ctx context.Context, changes store.Tokens, spare int) (missing []string) {
+	return c.awaitConfirmed(ctx, spare, func(told *Confirmation) bool { return new(changes.Beyond(told.Tokens)).Empty() })
+}
+
+// awaitConfirmed waits until all but so many stores have given a Confirmation that is enough, or ctx ends, and returns those that have not.
+func (c *Client) awaitConfirmed(ctx context.Context, spare int, enough func(*Confirmation) bool) (missing []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stores := c.credentials.Stores()
@@ -166,7 +172,7 @@ func (c *Client) awaitApplied(ctx context.Context, changes store.Tokens, spare i
 		missing = append(missing, peer.Name)
 		go func() {
 			for ok := true; ok; ok = process.Sleep(ctx, 50*time.Millisecond) {
-				if confirmation, err := c.confirmAt(ctx, peer); err == nil && new(changes.Beyond(confirmation.Tokens)).Empty() {
+				if confirmation, err := c.confirmAt(ctx, peer); err == nil && enough(confirmation) {
 					applied <- peer.Name
 					return
 				}

@@ -50,8 +50,18 @@ func (c *Client) Segment(ctx context.Context, number uint64) (*store.Segment, er
 
 // EncodedSegment is Segment, as the bytes whose hash its child names.
 func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
-	return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
+	if !store.IsPrompt(ctx) {
+		return value(ask(ctx, c, SegmentCall, &number, c.readPatience()))
+	}
+	data, err := value(ask(ctx, c, SegmentAtHandCall, &number, c.readPatience()))
+	if err == nil && len(data) == 0 {
+		err = store.ErrNotAtHand
+	}
+	return data, err
 }
+
+// SegmentAtHandCall is SegmentCall, but gives no bytes for a segment that has only a stub.
+var SegmentAtHandCall = call[uint64, []byte]("segment/at-hand", 0, SegmentCall.MaxReply)
 
 // RemainsCall is for a segment whose pack is lost.
 var RemainsCall = call[uint64, store.Remains]("remains", 16, store.MaxSegment)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -116,12 +117,20 @@ func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []s
 // salvage returns the most that any store has.
 func (c *Client) salvage(ctx context.Context, h store.Heading) (Salvage, error) {
 	all, err := askEach(ctx, c, SalvageCall, h)
+	var usage []store.Usage
+	for _, s := range all {
+		if len(s.Remains.Usage) > 0 {
+			usage = s.Remains.Usage
+		}
+	}
 	for _, holds := range []func(Salvage) bool{
-		func(s Salvage) bool { return s.HasCopy }, func(s Salvage) bool { return len(s.Remains.Usage) > 0 },
-		func(s Salvage) bool { return s.Complete }, func(s Salvage) bool { return s.HasIDs }, func(s Salvage) bool { return s.AskedState },
+		func(s Salvage) bool { return s.HasCopy }, func(s Salvage) bool { return s.Complete },
+		func(s Salvage) bool { return s.HasIDs }, func(s Salvage) bool { return s.AskedState },
 	} {
 		if i := slices.IndexFunc(all, holds); i >= 0 {
-			return all[i], err
+			best := all[i]
+			best.Remains.Usage, best.Remains.LacksIDs = usage, !best.HasIDs
+			return best, err
 		}
 	}
 	return Salvage{}, cmp.Or(err, fmt.Errorf("%w: no store votes", store.ErrUnavailable))
@@ -135,6 +144,15 @@ func (c *Client) LostPieces(ctx context.Context, pieces []store.Digest) ([]store
 	return slices.DeleteFunc(slices.Clone(pieces), func(piece store.Digest) bool {
 		return slices.ContainsFunc(lists, func(lacking []store.Digest) bool { return !slices.Contains(lacking, piece) })
 	}), nil
+}
+
+// AwaitLeases waits for a majority of the stores, since every lease comes from one. A store that lacks a lost segment may be unable to answer.
+func (c *Client) AwaitLeases(ctx context.Context, lossSerial uint64) error {
+	minority := (len(c.credentials.Stores()) - 1) / 2
+	if missing := c.awaitConfirmed(ctx, minority, func(told *Confirmation) bool { return told.LossSerial >= lossSerial }); len(missing) > minority {
+		return store.Unavailable(fmt.Errorf("%s have yet to hear of the losses", strings.Join(missing, " and ")))
+	}
+	return nil
 }
 
 // Bury leaves the stores to copy a segment that has come back. It first keeps the names of any jobs that only the segment had filed.

@@ -85,6 +85,9 @@ func (s *outcomes) lostSegment(ctx context.Context, number uint64) (none store.L
 	return store.LostSegment{Number: number, Heading: &h, Buried: remains != nil}, nil
 }
 
+// AwaitLeases need not wait, since each lease is read from the database.
+func (s *outcomes) AwaitLeases(context.Context, uint64) error { return nil }
+
 func (s *outcomes) Bury(ctx context.Context, segment store.Heading) error {
 	remains, err := s.readRemains(ctx, segment)
 	if err != nil {
@@ -141,7 +144,7 @@ func (s *jobCalls) GiveUpJobs(ctx context.Context, lost []store.Digest) error {
 	var open []store.JobStatus
 	return s.change(ctx, func(t *txn) {
 		for _, j := range open {
-			if j.GiveUp(lost) {
+			if j.GiveUp(t.Head.Number, lost) {
 				t.putJob(&j)
 				t.Changes++
 			}

@@ -57,7 +57,7 @@ func (s *Store) FsckFrom(ctx context.Context, from time.Time, progress func(done
 	if err == nil {
 		err = f.CheckLog(ctx, markedLog{s, f, ring.Disposal, ring.GivenUp}, head, func(segment *store.Segment, _ store.Head) error {
 			progress(int(head.Number-segment.Number+1), int(head.Number))
-			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment) })
+			return patiently(ctx, func(ctx context.Context) error { return s.checkIndex(ctx, segment, ring.GivenUp.Frees(segment.Number)) })
 		})
 	}
 	if err == nil {
@@ -130,7 +130,8 @@ func (s *Store) headAt(ctx context.Context, number uint64) (head store.Head, _ e
 	return head, err
 }
 
-func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
+// checkIndex allows later outcomes if a loss has freed the segment's IDs.
+func (s *Store) checkIndex(ctx context.Context, segment *store.Segment, freed bool) error {
 	keys := store.Keys(segment.Outcomes)
 	statuses, err := s.readAll(ctx, keys)
 	if err != nil {
@@ -144,7 +145,7 @@ func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
 		return err
 	}
 	for i, key := range keys {
-		if (*statuses)[i] != store.DecidedIn(segment.Number, key) {
+		if (*statuses)[i] != store.DecidedIn(segment.Number, key) && !freed {
 			return fmt.Errorf("the database has another outcome for a request of %s, or none", key.Tenant)
 		}
 	}

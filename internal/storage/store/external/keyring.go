@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
@@ -147,6 +148,7 @@ func (r *repair) loadKeyring(ctx context.Context, backedUp datedKeyring, unite f
 func (t *txn) setKeyring(k datedKeyring) datedKeyring {
 	t.Queue(`INSERT INTO keyring (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(k.Keyring))
 	t.Rekeyed, t.Rewritten = k.MadeIn, 0
+	t.LossSerial, t.FreedIDs = k.GivenUp.Serial, slices.ContainsFunc(k.GivenUp.Losses, func(l store.Loss) bool { return l.FreesIDs })
 	t.Changes++
 	return k
 }

@@ -24,7 +24,7 @@ func (s *ledger) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	var tokens sightedTokens
 	var summaries map[uint64]store.Summary
 	j := newJob(ctx, func(t *txn) {
-		lease.Mark = t.mark()
+		lease.Mark, lease.LossSerial = t.mark(), t.LossSerial
 		summary, known := summaries[seen.Head.Number]
 		if seen.Exceeds(lease.Mark) {
 			t.Old = fmt.Sprintf("it has %v, and a gateway had seen %v"+restoredAdvice, lease.Mark, seen)

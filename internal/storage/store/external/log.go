@@ -140,7 +140,7 @@ func (t *txn) append(segment *store.Segment, head store.Head, leaf []byte, jobs 
 	keys := store.Keys(segment.Outcomes)
 	tenants, ids := columns(store.Keys(indexedOutcomes(segment)))
 	var again string
-	if t.Expired.Segment > 0 { // an expired ID's row is deleted only later
+	if t.Expired.Segment > 0 || t.FreedIDs { // an expired ID's row is deleted only later, and a segment may have come back whose IDs were freed
 		again = ` ON CONFLICT (tenant, id) DO UPDATE SET segment = $1`
 	}
 	t.Queue(indexOutcomes+again, head.Number, tenants, ids)
@@ -222,12 +222,12 @@ func (s *outcomes) Segment(ctx context.Context, number uint64) (segment *store.S
 	return segment, err
 }
 
-// retryRead is retry, but a read that is store.Unasked ends at a loss.
+// retryRead is retry, but a read that is store.Unasked, or made store.Promptly, ends at a loss.
 func retryRead(ctx context.Context, read func() error) error {
 	var lost error
 	err := retry(ctx, func() error {
 		err := read()
-		if store.IsUnasked(ctx) && store.IsLoss(err) {
+		if (store.IsUnasked(ctx) || store.IsPrompt(ctx)) && store.IsLoss(err) {
 			lost, err = store.Unavailable(err), nil
 		}
 		return err

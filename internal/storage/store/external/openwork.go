@@ -133,7 +133,7 @@ func (r *repair) dropExpired(ctx context.Context) error {
 		}
 		for _, j := range jobs {
 			if j.Period.Time < first {
-				j.Lost, j.Pieces = true, nil
+				j.Lost, j.LostIn, j.Pieces = true, t.Head.Number+1, nil
 				t.putJob(&j)
 			}
 		}

@@ -46,6 +46,9 @@ type state struct {
 	Erased           int
 	// Rekeyed is the incarnation in which the keyring was made. Its table's file has no row before serial number Rewritten; see keyring.go.
 	Rekeyed, Rewritten uint64
+	// LossSerial is the Serial of the keyring's GivenUp. FreedIDs says that some of its losses have freed their IDs.
+	LossSerial uint64 `json:",omitempty"`
+	FreedIDs   bool   `json:",omitempty"`
 
 	// Headed is the segment up to which the table headers has all that it can; see headers.go.
 	Headed uint64

@@ -26,6 +26,8 @@ type Findings struct {
 	// looked for, at 32 bytes of temporary files for each that is no job's line. The caller sets both.
 	Skipped uint64 `json:"skipped,omitempty"`
 	Twice   bool   `json:"-"`
+	// GivenUp, which the caller sets too, excuses a second outcome for an ID that a loss had freed.
+	GivenUp store.GivenUp `json:"-"`
 	// Cold counts the segments that are in the cold bucket, and Unread those whose packs were only seen to be there.
 	Cold   uint64 `json:"cold,omitempty"`
 	Unread uint64 `json:"unread,omitempty"`
@@ -148,7 +150,9 @@ func (f *Findings) CheckLog(ctx context.Context, blobs store.Blobs, committed st
 		}
 	}
 	return decisions.Overlaps(ctx, func(_ twice.Hash, earlier, later uint64) {
-		f.Problem("segment %d decides a request of segment %d a second time", later, earlier)
+		if !f.GivenUp.Frees(earlier) {
+			f.Problem("segment %d decides a request of segment %d a second time", later, earlier)
+		}
 	})
 }
 

@@ -46,6 +46,8 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"segments stored at once decide once":   segmentsStoredAtOnceDecideEachRequestOnce,
 		"headings find a period":                headingsFindAPeriod,
 		"an expiry frees IDs and jobs":          anExpiryFreesIDsAndJobs,
+		"a given-up job expires":                aGivenUpJobExpires,
+		"a lease tells of a loss":               aLeaseTellsOfALoss,
 		"a filed job is as before":              aFiledJobIsAsBeforeUntilItExpires,
 		"tokens only grow":                      tokensOnlyGrow,
 		"a lease has every revocation":          aLeaseHasEveryRevocation,

@@ -108,7 +108,7 @@ func racesHaveOneWinner(ctx context.Context, t *testing.T, connect Connect) {
 func anOldIDStaysDecided(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	v := Activate(ctx, c, "v1")
-	const segments = 80
+	const segments = 340 // which is more than a built-in store's state has the IDs of
 	for i := range segments {
 		must(c.Accept(ctx, Request(i, v), v))
 		f := Results("", Request(i, v))

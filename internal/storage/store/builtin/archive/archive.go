@@ -373,7 +373,7 @@ func (a *Archive) advanceTo(k kept) error {
 	}
 	a.mayMove(k.Number)
 	defer a.noteForm(k)
-	defer a.newHeadings.copy(a.dir, k) // once the readers have been woken
+	defer a.newHeadings.copy(a.dir, k, func() (entries, error) { return e, nil }) // once the readers have been woken
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setProgress(m)

@@ -80,10 +80,10 @@ func (a *Archive) Salvage(ctx context.Context, h store.Heading) (s builtin.Salva
 		k := kept{Heading: h, stub: &held.Stubs[len(held.Stubs)-1]}
 		e, _ := k.entries()
 		s.Remains, err = k.remains()
-		s.Complete = !k.stub.Lost || e.Expired || len(e.Keys)+len(e.Usage)+len(e.Filed) > 0
+		s.Complete = !k.stub.Lost || e.Expired || !e.LacksIDs && len(e.Keys)+len(e.Usage)+len(e.Filed) > 0
 		return s, err
 	}
-	s.Remains.Heading = h
+	s.Remains = store.Remains{Heading: h, Usage: a.dir.copiedHeadings(h.Number)[h.Head()].usage()}
 	if indexed, _ := a.Find(h.Number); indexed != h.Head() {
 		return s, nil
 	}

@@ -129,9 +129,9 @@ func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Di
 	if err := c.SkipUntil(ctx, &Reader{dir: c.dir}, c.From); err != nil {
 		return err
 	}
-	c.log, c.keyring, c.givenUp = c.dir.walk(), want.Keyring, want.Keyring.GivenUp
+	c.log, c.keyring, c.GivenUp = c.dir.walk(), want.Keyring, want.Keyring.GivenUp
 	if want.Keyring.IsNone() {
-		c.givenUp = c.dir.keyring().GivenUp
+		c.GivenUp = c.dir.keyring().GivenUp
 	}
 	if err := c.CheckLog(ctx, Source(c.read), want.Head, c.checkEntries); err != nil {
 		return err
@@ -178,7 +178,6 @@ type checker struct {
 	index    *index
 	progress progress
 	keyring  store.Keyring
-	givenUp  store.GivenUp
 
 	log  *walk
 	last kept // that read has read
@@ -209,7 +208,7 @@ func (c *checker) read(ctx context.Context, item Item) (_ []byte, err error) {
 	if c.expired = max(c.expired, c.last.Expiry.Segment); c.last.stub == nil || ctx.Err() != nil {
 		return c.dir.orTwin(item.Number, c.last.data, c.keyring), cmp.Or(ctx.Err(), err)
 	}
-	lost := c.last.stub.Lost || c.givenUp.Has(item.Number)
+	lost := c.last.stub.Lost || c.GivenUp.Has(item.Number)
 	if lost {
 		c.onDisk.AddLost(c.last.Heading)
 	} else if data := c.checkPack(ctx, c.last.stub); data != nil {
@@ -244,14 +243,18 @@ func (c *checker) checkIndex(head store.Head, e entries) error {
 	if head.Number <= c.expired {
 		e.Keys = nil
 	}
+	freed := c.GivenUp.Frees(head.Number) // so its IDs may have been used again, or be yet to be entered
+	if freed {
+		e.Filed = nil
+	}
 	for _, j := range e.Filed {
 		if own, _ := c.index.job(j.Key); j.Ended() > c.expired && !bytes.Equal(codec.Marshal(own), codec.Marshal(&j)) {
 			return errors.New("the index disagrees with a job that it has filed")
 		}
 	}
-	c.indexed += len(e.Keys)
 	statuses, err := c.index.lookup(e.Keys)
-	if err != nil || hash != head.Hash || slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment != head.Number }) {
+	own := slices.DeleteFunc(statuses, func(s store.Status) bool { return s.Segment != head.Number })
+	if c.indexed += len(own); err != nil || hash != head.Hash || len(own) < len(e.Keys) && !freed {
 		return errors.New("the index disagrees with it")
 	}
 	return nil

@@ -4,6 +4,9 @@ package archive
 // segment's file, no earlier segment could be vouched for, and no later checkpoint signed. So the archive keeps a second copy of each header
 // that no stub has: one line in a file for its hundred. A line is believed only if it has the hash that is sought. So the file needs no sync
 // and no checksum, and the scrub adds whatever is missing.
+//
+// After a colon the line has the segment's counts, compressed with a checksum of their own. An index that has counted the segment keeps
+// only the day's sums. So without these counts, an index that is rebuilt after the loss would give another usage than the others.
 
 import (
 	"bytes"
@@ -13,6 +16,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/cold"
 )
@@ -22,14 +26,30 @@ func (f folder) headingFile(number uint64) string {
 	return f.join("headings", fmt.Sprintf("%06d", hundred/1000), fmt.Sprintf("%09d.headings", hundred*cold.Hundred))
 }
 
+// A headingCopy is one line of such a file.
+type headingCopy struct {
+	store.Heading
+	counts []byte // as the line has them. An earlier release wrote none
+}
+
+// usage returns nil if the line has no counts, or if they are damaged.
+func (c headingCopy) usage() (usage []store.Usage) {
+	compressed, _ := base64.StdEncoding.AppendDecode(nil, c.counts)
+	if data, err := decompressor.DecodeAll(compressed, nil); err != nil || codec.Unmarshal(data, &usage) != nil {
+		return nil
+	}
+	return usage
+}
+
 // copiedHeadings returns all that can be read of a segment's hundred.
-func (f folder) copiedHeadings(number uint64) map[store.Head]store.Heading {
-	copies := map[store.Head]store.Heading{}
+func (f folder) copiedHeadings(number uint64) map[store.Head]headingCopy {
+	copies := map[store.Head]headingCopy{}
 	text, _ := os.ReadFile(f.headingFile(number))
 	for line := range bytes.FieldsSeq(text) {
+		line, counts, _ := bytes.Cut(line, []byte(":"))
 		header, _ := base64.StdEncoding.AppendDecode(nil, line)
 		if h, err := store.ParseHeading(header); err == nil && !h.Format1 {
-			copies[h.Head()] = h
+			copies[h.Head()] = headingCopy{h, counts}
 		}
 	}
 	return copies
@@ -39,11 +59,12 @@ func (f folder) copiedHeadings(number uint64) map[store.Head]store.Heading {
 type headingCopier struct {
 	mu     sync.Mutex
 	path   string
-	copies map[store.Head]store.Heading
+	copies map[store.Head]headingCopy
 }
 
 // copy ignores a failure, since the scrub comes by again. A second migration gives a twin another header under the same hash.
-func (c *headingCopier) copy(f folder, k kept) {
+// entries gives those of the segment.
+func (c *headingCopier) copy(f folder, k kept, entries func() (entries, error)) {
 	if k.data == nil || k.Format1 {
 		return
 	}
@@ -53,13 +74,15 @@ func (c *headingCopier) copy(f folder, k kept) {
 		c.path, c.copies = path, f.copiedHeadings(k.Number)
 		os.MkdirAll(filepath.Dir(path), 0o700)
 	}
-	if had, copied := c.copies[k.Head()]; copied && had.Body == k.Body {
+	if had, copied := c.copies[k.Head()]; copied && had.Body == k.Body && len(had.counts) > 0 {
 		return
 	}
+	e, _ := entries()
+	counts := base64.StdEncoding.AppendEncode(nil, compressor.EncodeAll(codec.Marshal(e.Usage), nil))
 	if file, err := os.OpenFile(c.path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600); err == nil {
 		defer file.Close()
-		file.Write(base64.StdEncoding.AppendEncode([]byte("\n"), k.Encode())) // on a new line, even after one that a crash has cut short
-		c.copies[k.Head()] = k.Heading
+		fmt.Fprintf(file, "\n%s:%s", base64.StdEncoding.EncodeToString(k.Encode()), counts) // on a new line, even after one that a crash has cut short
+		c.copies[k.Head()] = headingCopy{k.Heading, counts}
 	}
 }
 
@@ -79,5 +102,5 @@ func (a *Archive) copiedHeading(number uint64) (store.Heading, bool) {
 		}
 	}
 	h, copied := a.dir.copiedHeadings(number)[committed]
-	return h, copied
+	return h.Heading, copied
 }

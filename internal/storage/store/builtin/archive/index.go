@@ -27,6 +27,10 @@ type index struct {
 	broken  atomic.Bool // Pebble met a bad checksum, or failed a read
 	// suspect replaces broken while the whole disk fails, since that says nothing of the index.
 	suspect atomic.Bool
+
+	saved savedHead // see saved.go
+	// returned has the given-up segments that have been entered again since the index was opened (returned.go).
+	returned sync.Map
 }
 
 // progress says how much of the log an index holds.
@@ -82,6 +86,7 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, progress, e
 		x.db.Close()
 		return nil, progress{}, err
 	}
+	x.saved.number = m.Head.Number
 	return x, m, nil
 }
 
@@ -149,10 +154,12 @@ type entries struct {
 	// Expired says that the segment has been thinned for its age. It then has no Keys, and is listed for no tenant.
 	Expired bool              `cbor:",omitempty"`
 	Filed   []store.JobStatus `cbor:",omitempty"`
+	// LacksIDs is that of a lost segment's store.Remains.
+	LacksIDs bool `cbor:",omitempty"`
 }
 
 func entriesOf(s *store.Segment) entries {
-	return entries{store.Keys(s.Outcomes), s.Usage(), s.Expired(), s.Filed}
+	return entries{Keys: store.Keys(s.Outcomes), Usage: s.Usage(), Expired: s.Expired(), Filed: s.Filed}
 }
 
 // add enters a segment, after which the index's progress is m.
@@ -170,6 +177,7 @@ func (x *index) add(s store.Heading, e entries, m progress) error {
 		return err
 	}
 	if m.Head.Number == s.Number { // one beyond a gap is entered again later
+		batch.Set(countedKey, value, nil)
 		if err := x.count(batch, s, e); err != nil {
 			return err
 		}
@@ -179,7 +187,10 @@ func (x *index) add(s store.Heading, e entries, m progress) error {
 	err := batch.Commit(pebble.NoSync)
 	// The state has the latest segments' IDs, but not the names that were filed. So only the index can keep those if the segment is lost.
 	if err == nil && (s.Number%flushEvery == 0 || len(e.Filed) > 0) {
-		_, err = x.db.AsyncFlush()
+		var done <-chan struct{}
+		if done, err = x.db.AsyncFlush(); err == nil {
+			x.saved.get(pendingFlush{done, m.Head.Number})
+		}
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func entriesLeft(r store.Remains, d store.Disposal) entries {
 	if d.Expires(r.Heading.SegmentHeader) {
 		return entries{Usage: r.Usage, Expired: true}
 	}
-	return entries{Keys: r.Keys, Usage: r.Usage, Filed: r.Filed}
+	return entries{Keys: r.Keys, Usage: r.Usage, Filed: r.Filed, LacksIDs: r.LacksIDs}
 }
 
 func (s *Stub) errLost() error {
@@ -60,7 +60,7 @@ func (f folder) dropStubs(number uint64, drop func(Stub) bool) error {
 
 func (k kept) remains() (store.Remains, error) {
 	e, err := k.entries()
-	return store.Remains{Heading: k.Heading, Keys: e.Keys, Usage: e.Usage, Filed: e.Filed}, err
+	return store.Remains{Heading: k.Heading, Keys: e.Keys, Usage: e.Usage, Filed: e.Filed, LacksIDs: e.LacksIDs}, err
 }
 
 // Remains returns those of a committed segment.

@@ -59,7 +59,7 @@ func (a *Archive) Checked() bool {
 func (a *Archive) scrubSegment(w *walk, number uint64, headings *headingCopier) int64 {
 	k, _ := a.committed(w, number)
 	if headings != nil {
-		headings.copy(a.dir, k)
+		headings.copy(a.dir, k, k.entries)
 	}
 	if a.noteForm(k); k.stub != nil {
 		return scrubShare * int64(k.stub.size())

@@ -49,7 +49,6 @@ func (a *Archive) emptyUncounted() error {
 
 // count must be called only once for a segment.
 func (x *index) count(batch *pebble.Batch, s store.Heading, e entries) error {
-	batch.Set(countedKey, codec.Marshal(s.Number), nil)
 	for _, u := range e.Usage {
 		key := append(append(usagePrefix(u.Day, u.Tenant), byte(u.Class)), u.ModelName...)
 		var before store.Usage

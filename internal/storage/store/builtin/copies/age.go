@@ -70,6 +70,13 @@ func (s *Syncer) replaceLost(ctx context.Context) {
 	}
 }
 
+// enterReturned looks out for the segments that were given up with their IDs, until ctx ends. It takes a tenth of the time at most.
+func (s *Syncer) enterReturned(ctx context.Context) {
+	for took := time.Duration(0); process.Sleep(ctx, time.Second+10*took); {
+		took = process.Time(func() { s.archive.EnterReturned(ctx, s.heardCopies) }) // what fails is left for the next turn
+	}
+}
+
 // watchBackups lets the readers know when a backup that was silent answers again, until ctx ends.
 func watchBackups(ctx context.Context) {
 	for process.Sleep(ctx, 250*time.Millisecond) {

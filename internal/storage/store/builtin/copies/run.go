@@ -22,12 +22,14 @@ func (s *Syncer) Run() {
 	for more := true; more && ctx.Err() == nil; {
 		more, _ = s.archive.Advance()
 	}
+	s.archive.EnterReturned(ctx, nil) // or else enterReturned does
 	close(s.replayed)
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { s.scrub(ctx) })
 	background.Go(func() { s.age(ctx) })
 	background.Go(func() { s.replaceLost(ctx) })
+	background.Go(func() { s.enterReturned(ctx) })
 	background.Go(func() { watchBackups(ctx) })
 	if s.archive.Tier() != nil {
 		background.Go(func() { s.watchCold(ctx) })

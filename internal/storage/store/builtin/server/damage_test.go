@@ -265,19 +265,19 @@ func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed(t *testing.T) {
 // The state has only the latest segments' IDs, so any other might be in the one that is damaged. Only an operator can free those.
 func TestAnOnlyStoreAcceptsBesideADamagedSegment(t *testing.T) {
 	t.Parallel()
-	d := rebuildBeside(t, 60, 2, 59)
+	d := rebuildBeside(t, 316, 2, 315)
 	d.expectSoon("1")
 	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
 	defer cancel()
 	if status, err := d.client.Accept(ctx, request("2", d.version), d.version); err == nil {
 		t.Fatalf("an ID that may be spent is %+v", status)
 	}
-	if got, want := d.giveUp(), []store.Loss{{First: 2, Last: 2, FreesIDs: true}, {First: 59, Last: 59}}; !slices.Equal(got, want) {
+	if got, want := d.giveUp(), []store.Loss{{First: 2, Last: 2, FreesIDs: true}, {First: 315, Last: 315}}; !slices.Equal(got, want) {
 		t.Errorf("the losses are %+v", got)
 	}
 	d.expectAcceptance("new", time.Minute)
-	d.expectGivenUp("59", 59)
-	d.expectSoon("1", "3", "60")
+	d.expectGivenUp("315", 315)
+	d.expectSoon("1", "3", "316")
 }
 
 func TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment(t *testing.T) {

@@ -38,7 +38,9 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 			})
 			switch {
 			case link != nil:
-				committed, err := s.commit(ctx, v, link, body, state.NewCommit(at, link.Segment, link.Head, f.Batches))
+				c := state.NewCommit(at, link.Segment, link.Head, f.Batches)
+				c.Horizon = s.archive.SavedBy(c.Horizon)
+				committed, err := s.commit(ctx, v, link, body, c)
 				if link.End(committed); committed || err != nil {
 					return link.Head.Number, err
 				}
@@ -110,6 +112,14 @@ func (s *server) segment(ctx context.Context, number uint64) ([]byte, error) {
 		return nil, store.ErrNotFound
 	}
 	return s.archive.Segment(ctx, number)
+}
+
+func (s *server) segmentAtHand(_ context.Context, number uint64) ([]byte, error) {
+	if number == 0 {
+		return nil, store.ErrNotFound
+	}
+	held, err := s.archive.Committed(number)
+	return held.Data, err
 }
 
 func (s *server) remains(_ context.Context, number uint64) (store.Remains, error) {

@@ -29,6 +29,7 @@ func (s *server) confirm(_ context.Context, known uint64) (builtin.Confirmation,
 		return builtin.Confirmation{}, errors.New("this store has yet to read a state, so it knows of no revocation")
 	}
 	reply := builtin.Confirmation{Sum: notes.Sum, Stores: s.peers.Stores(), Voting: voting, TellsNews: true}
+	reply.LossSerial = s.syncer.Wanted().Keyring.GivenUp.Serial
 	if notes.Sum != known && notes.Sum != ^known {
 		reply.Pending = notes.Pending
 		reply.Tokens, reply.OnlyNews = notes.Since(^known)

@@ -78,8 +78,9 @@ func (s *server) read(ctx context.Context, keys []store.Key) ([]store.Status, er
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) ([]store.Status, error) {
 		// An outcome is final until it expires, so only the other answers need a round among the stores.
 		statuses, _, err := s.archive.Lookup(keys)
-		expired := v.Machine().Meta().Expired.Segment
-		if err == nil && !slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment <= expired }) {
+		expired, givenUp := v.Machine().Meta().Expired.Segment, s.archive.Keyring().GivenUp
+		mayBeFree := func(s store.Status) bool { return s.Segment <= expired || givenUp.Frees(s.Segment) }
+		if err == nil && !slices.ContainsFunc(statuses, mayBeFree) {
 			return statuses, nil
 		}
 		return s.readLatest(ctx, v, keys)

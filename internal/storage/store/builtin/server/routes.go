@@ -61,6 +61,7 @@ func (s *server) routes() http.Handler {
 	route(guarded, s, builtin.ArchivedCall, s.archived)
 	route(guarded, s, builtin.WholeJobCall, s.wholeJob)
 	route(guarded, s, builtin.SegmentCall, s.segment)
+	route(guarded, s, builtin.SegmentAtHandCall, s.segmentAtHand)
 	route(guarded, s, builtin.RemainsCall, s.remains)
 	route(guarded, s, builtin.HeadingsCall, s.headings)
 	route(guarded, s, builtin.PutBlobCall, s.putBlob)

@@ -16,7 +16,7 @@ type GiveUp struct {
 func (t *txn) giveUp(g *GiveUp) {
 	for _, name := range slices.Sorted(slices.Values(t.after(openJobTable.key("")))) {
 		var j store.JobStatus
-		if t.decode(jobTable.key(name), &j) && j.GiveUp(g.Pieces) {
+		if t.decode(jobTable.key(name), &j) && j.GiveUp(t.meta.Head.Number, g.Pieces) {
 			t.putJob(&j)
 			t.meta.Epoch++ // or a Commit that was made before could still decide one of its lines
 		}
