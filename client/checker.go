@@ -41,8 +41,8 @@ type JobChecker struct {
 
 	next   int // counts the lines that have passed
 	digest logproof.LinesDigest
-	// expiry says why some lines were skipped, without which the digest can't be checked.
-	expiry error
+	// gap says why some lines were skipped, without which the digest can't be checked.
+	gap error
 }
 
 // CheckJob returns a checker that is at the job's first line. It makes no call.
@@ -70,30 +70,29 @@ func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
 	for _, o := range outcomes {
 		k.digest.Add(o.ID[len(k.job.ID)+1:], o.input)
 	}
-	if k.next+len(page) == k.job.Lines && k.expiry == nil && k.digest.Sum() != k.job.Digest {
+	if k.next+len(page) == k.job.Lines && k.gap == nil && k.digest.Sum() != k.job.Digest {
 		return nil, ErrOtherLines
 	}
 	k.next += len(page)
 	return outcomes, nil
 }
 
-// skip passes over lines that have expired. Their IDs are known only if the job's requests are.
-func (k *JobChecker) skip(lines int, why error) []Outcome {
+// skip passes over lines that are gone, with ErrExpired or ErrLost. Their IDs are known only if the job's requests are.
+func (k *JobChecker) skip(lines int, kind, why error) []Outcome {
 	outcomes := make([]Outcome, min(lines, k.job.Lines-k.next))
 	for i := range outcomes {
-		if outcomes[i].Err = (expiredLine{}); k.job.lines != nil {
+		if outcomes[i].Err = (resultless{kind}); k.job.lines != nil {
 			outcomes[i].ID = k.job.lines[k.next+i].id
 		}
 	}
-	k.next, k.expiry = k.next+len(outcomes), why
+	k.next, k.gap = k.next+len(outcomes), why
 	return outcomes
 }
 
-// An expiredLine is the Err of an Outcome that has expired. Like every line with no result, it matches ErrFailed.
-type expiredLine struct{}
+// A resultless error is that of an outcome that is gone. Like that of every line with no result, it matches ErrFailed.
+type resultless struct{ error }
 
-func (expiredLine) Error() string   { return ErrExpired.Error() }
-func (expiredLine) Unwrap() []error { return []error{ErrExpired, ErrFailed} }
+func (r resultless) Unwrap() []error { return []error{r.error, ErrFailed} }
 
 // refuse returns the first of the next lines' errors.
 func (k *JobChecker) refuse(errs []error) error {

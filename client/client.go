@@ -180,11 +180,14 @@ var (
 	// happened, or may yet: ask again.
 	ErrUnreachable = errors.New("the cluster could not be reached")
 	// ErrUnverified means that a gateway's answer was not proved, or was not about
-	// this request and a pinned model. So is any refusal of a request that was accepted, but for a bad token and an expiry.
+	// this request and a pinned model. So is any refusal of a request that was accepted, but for a bad token, an expiry and a loss.
 	ErrUnverified = errors.New("not verified")
 	// ErrExpired means that the network no longer has a request or a job, and says that its retention has deleted outcomes as
 	// new as that one's may be. Only an audit can check that. The ID is then free again.
 	ErrExpired = errors.New("it was not fetched in time")
+	// ErrLost means that the network says that its operator has given up the outcome, after a loss of storage. Only an audit can
+	// check that. The claim needs another ID. With no LogKey, Wait's error matches ErrFailed too.
+	ErrLost = errors.New("the network has lost its outcome")
 	// ErrOtherVersion means that a version that is not pinned is active, or has already
 	// accepted the request. In the first case nothing was recorded, and the ID is still
 	// free. In the second the error matches ErrUnverified too.
@@ -213,6 +216,9 @@ type Error struct {
 	// These are an api.Problem's.
 	expiredUntil time.Time
 	expiredLines int
+	lostLines    int
+	// lost says that the code is api.OutcomeLost.
+	lost bool
 }
 
 func (e *Error) Error() string {

@@ -97,10 +97,10 @@ type jobGateway struct {
 	lie func(*logproof.JobAcceptance, []api.Line)
 	// breakAfter, if not zero, is how many lines an answer has before it breaks off in the next.
 	breakAfter int
-	// expired says, by a line's index, how many have expired from there on.
-	expired  map[int]int
-	uploads  atomic.Int32
-	readings atomic.Int32
+	// expired says, by a line's index, how many have expired from there on. lost does so for those that have been given up.
+	expired, lost map[int]int
+	uploads       atomic.Int32
+	readings      atomic.Int32
 }
 
 func (g *jobGateway) start(t testing.TB, j *provedJob) string {
@@ -122,8 +122,11 @@ func (g *jobGateway) start(t testing.TB, j *provedJob) string {
 				w.WriteHeader(http.StatusNotFound)
 				json.NewEncoder(w).Encode(api.Problem{Detail: "it has expired", ExpiredUntil: time.Now(), ExpiredLines: g.expired[from]})
 			}
+			if g.lost[from] > 0 {
+				sayLost(w, g.lost[from])
+			}
 			for i, line := range lines[from:] {
-				if g.expired[from+i] > 0 {
+				if g.expired[from+i]+g.lost[from+i] > 0 {
 					break
 				}
 				if i > 1 {

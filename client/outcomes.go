@@ -34,6 +34,7 @@ const (
 // digest of them all, which is checked with the last. In that case act on none until they have ended without an error.
 //
 // If only some lines have expired, each of those has an Err that matches ErrExpired too. The others are yielded, and ErrExpired then ends them.
+// The same goes for ErrLost. If there are both, the last such line says which ends them.
 func (c *Client) Outcomes(ctx context.Context, s *JobSubmission) iter.Seq2[[]Outcome, error] {
 	return func(yield func([]Outcome, error) bool) {
 		if err := (&follower{Client: c, job: s, checker: c.CheckJob(s), yield: yield}).follow(ctx); err != nil {
@@ -103,10 +104,17 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		case fault == errEnough:
 			return nil
 		case refusal != nil && refusal.expiredLines > 0 && errors.Is(f.job.expiredOrDenied(err), ErrExpired):
-			if !f.yield(f.checker.skip(refusal.expiredLines, err), nil) {
+			if !f.yield(f.checker.skip(refusal.expiredLines, ErrExpired, err), nil) {
 				return nil
 			}
 			continue
+		case saysLost(err) && refusal.lostLines > 0:
+			if !f.yield(f.checker.skip(refusal.lostLines, ErrLost, err), nil) {
+				return nil
+			}
+			continue
+		case saysLost(err): // with no count, so it would pass for the end of the job
+			return fmt.Errorf("%w: %v", ErrUnverified, err)
 		case err == ErrOtherLines:
 			f.job.misreadings++
 			return fmt.Errorf("%w: %w", ErrUnverified, err)
@@ -122,7 +130,7 @@ func (f *follower) follow(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 	}
-	return f.checker.expiry
+	return f.checker.gap
 }
 
 // read verifies and yields an answer's lines, as many together as have arrived. It stops at a failure that the other

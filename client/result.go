@@ -46,7 +46,7 @@ func (r *Result) include(p *logproof.Proved) {
 }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
-// has given it up for good. With a LogKey, either is shown to be in the log.
+// has given it up for good. With a LogKey, either is shown to be in the log. ErrExpired and ErrLost are not.
 func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
 	if err := c.checkPinned(s); err != nil {
 		return nil, err
@@ -69,6 +69,10 @@ func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err erro
 	}
 	r, err := c.wait(ctx, s)
 	switch {
+	case saysLost(err) && c.log != nil:
+		return nil, errSaidLost
+	case saysLost(err):
+		return nil, resultless{errSaidLost}
 	case errors.Is(err, ErrFailed) && c.log != nil:
 		_, unlogged := c.includeFailure(ctx, s)
 		return nil, cmp.Or(expiredOrDenied(s.Time, unlogged), err)

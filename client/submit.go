@@ -155,6 +155,8 @@ func (c *Client) send(ctx context.Context, sending call) error {
 	switch {
 	case errors.Is(err, &Error{Status: http.StatusPreconditionFailed}):
 		return fmt.Errorf("%w: %w", ErrOtherVersion, err)
+	case saysLost(err):
+		return errSaidLost
 	case errors.Is(err, ErrFailed): // which only Wait may return, since only it asks the log
 		return fmt.Errorf("%w: no gateway answers a submission with %v", ErrUnverified, err)
 	}
@@ -222,8 +224,18 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 	return s, nil
 }
 
+var errSaidLost = fmt.Errorf("%w: it says that its operator has recorded that in the log, which an audit can check; send the claim again under another ID", ErrLost)
+
+func saysLost(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.lost
+}
+
 // denied keeps a refusal of what the network owes an accepted request from passing for that request's ending.
 func denied(err error) error {
+	if saysLost(err) {
+		return errSaidLost
+	}
 	if _, refused := errors.AsType[*Error](err); refused && !errors.Is(err, errToken) {
 		return fmt.Errorf("%w: the request was accepted, and the network now says: %v", ErrUnverified, err)
 	}
@@ -254,8 +266,8 @@ func (c *Client) Known(ctx context.Context, id string) (bool, error) {
 		return errUnasked
 	}
 	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound, check: check})
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
+	if errors.Is(err, ErrNotFound) || saysLost(err) {
+		return saysLost(err), nil
 	}
 	return err == nil, err
 }

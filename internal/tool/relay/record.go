@@ -30,7 +30,7 @@ var errLongHeaders = errors.New("the record's key and headers leave no room for 
 // ownFaults are the errors that concern one claim, and that no later attempt would mend.
 var ownFaults = []error{
 	&client.Error{Status: http.StatusBadRequest}, &client.Error{Status: http.StatusRequestEntityTooLarge}, client.ErrConflict, client.ErrFailed,
-	errRefused, errLongHeaders,
+	client.ErrLost, errRefused, errLongHeaders,
 }
 
 func isOwnFault(err error) bool {

@@ -178,7 +178,7 @@ func (p *part) reread(ctx context.Context) error {
 func (p *part) fetch(ctx context.Context, kept idHashes, keep func([]receiptdir.Item) error) error {
 	r := p.run
 	for page, err := range r.client.Outcomes(ctx, cmp.Or(p.tied, p.job)) {
-		if errors.Is(err, client.ErrExpired) {
+		if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrLost) {
 			if err := p.keepRemainder(kept, err); err != nil {
 				return err
 			}
@@ -202,20 +202,25 @@ func (p *part) fetch(ctx context.Context, kept idHashes, keep func([]receiptdir.
 	return r.saveCheckpoint()
 }
 
-// keepRemainder lets the lines that have not expired stand for the job, if they may. There may be none.
-func (p *part) keepRemainder(kept idHashes, expiry error) error {
+// keepRemainder lets the lines that have neither expired nor been lost stand for the job, if they may. There may be none.
+func (p *part) keepRemainder(kept idHashes, gone error) error {
+	kind := client.ErrLost
+	if errors.Is(gone, client.ErrExpired) {
+		kind = client.ErrExpired
+	}
 	switch r := p.run; {
 	case p.scored.lacks(kept): // they would replace receipts that the network no longer has
-		return expiry
+		return gone
 	case p.summary.Verified > 0 && p.tied == nil && !r.summary.Untied:
-		return errNeedsInput
+		return fmt.Errorf("%w: %w", kind, errNeedsInput)
+	case kind == client.ErrExpired: // whose claims may be sent again as they were
+		p.expiry = gone
 	}
-	p.expiry = expiry
 	unseen := p.job.Lines - p.summary.Verified - len(p.summary.Refusals)
-	return p.report(slices.Repeat([]client.Outcome{{Err: client.ErrExpired}}, unseen), false)
+	return p.report(slices.Repeat([]client.Outcome{{Err: kind}}, unseen), false)
 }
 
-var errNeedsInput = fmt.Errorf("%w: some lines have expired, so only the input can show that the others are yours. Run submit again with it", client.ErrExpired)
+var errNeedsInput = errors.New("some lines have expired or been lost, so only the input can show that the others are yours. Run submit again with it")
 
 // report counts the next outcomes, and writes their lines.
 func (p *part) report(page []client.Outcome, resumed bool) error {

@@ -33,6 +33,7 @@ var refusals = []struct {
 	{&client.Error{Status: http.StatusRequestEntityTooLarge}, scorefile.TooLarge},
 	{client.ErrConflict, scorefile.Conflict},
 	{client.ErrFailed, client.ErrFailed.Detail},
+	{client.ErrLost, client.ErrLost.Error()},
 	{client.ErrOtherVersion, scorefile.OtherVersion},
 	{errOtherReceipt, errOtherReceipt.Error()},
 }
