@@ -23,7 +23,7 @@ type lane struct {
 	prompt  bool
 }
 
-// lossPatience is how long a segment that the storage lacks is asked for. A store may have yet to put the newest in its place.
+// lossPatience is how long a segment that the storage lacks is asked for. A store may be about to mend it.
 // The rest of the caller's time is for finding out whether it has expired, or a way past it.
 const lossPatience = limit.StoreTime / 2
 

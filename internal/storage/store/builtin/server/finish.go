@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
@@ -114,11 +116,16 @@ func (s *server) segment(ctx context.Context, number uint64) ([]byte, error) {
 	return s.archive.Segment(ctx, number)
 }
 
+// segmentAtHand does not call a segment missing that the archive has yet to reach, so that the caller asks again.
 func (s *server) segmentAtHand(_ context.Context, number uint64) ([]byte, error) {
 	if number == 0 {
 		return nil, store.ErrNotFound
 	}
+	head, _ := s.archive.Head()
 	held, err := s.archive.Committed(number)
+	if err != nil && number > head.Number && !slices.ContainsFunc(s.archive.Damage(), func(item archive.Item) bool { return item.Number == number }) {
+		err = fmt.Errorf("%w: this store has yet to reach segment %d", store.ErrUnavailable, number)
+	}
 	return held.Data, err
 }
 
