@@ -162,9 +162,9 @@ func TestABadTokenOrTenantChangesNothing(t *testing.T) {
 	const claims = `{"role": "admin", "subject": "s", "audience": "a", "issuer": `
 	for body, want := range map[string]string{
 		``: "body:", `null`: "body:", `{"role": "admin"} {}`: "body:", `{}`: "role:", `{"role": "root"}`: "role:",
-		`{"role": "admin", "expire": "2030-01-01T00:00:00Z"}`:   "expire",
-		`{"role": "admin", "expires": "2020-01-01T00:00:00Z"}`:  "expires:",
-		`{"role": "admin", "tenant": "insurer-01"}`:             "tenant:",
+		`{"role": "admin", "expire": "2030-01-01T00:00:00Z"}`:  "expire",
+		`{"role": "admin", "expires": "2020-01-01T00:00:00Z"}`: "expires:",
+		`{"role": "admin", "tenant": "insurer-01"}`:            "tenant:",
 		`{"role": "tenant"}`:                                    "tenant:",
 		`{"role": "tenant", "tenant": "insurer-99"}`:            "tenant:",
 		`{"role": "tenant", "tenant": "the admin"}`:             "tenant:",

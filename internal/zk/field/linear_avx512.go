@@ -66,12 +66,12 @@ func (m plantard) words(low, high u64x8) u32x16 {
 func halves(x0, x1, x2, x3 u32x16) (low, high half) {
 	var zero u32x16
 	return half{
-			x0.InterleaveLoGrouped(zero).AsUint64x8(), x1.InterleaveLoGrouped(zero).AsUint64x8(),
-			x2.InterleaveLoGrouped(zero).AsUint64x8(), x3.InterleaveLoGrouped(zero).AsUint64x8(),
-		}, half{
-			x0.InterleaveHiGrouped(zero).AsUint64x8(), x1.InterleaveHiGrouped(zero).AsUint64x8(),
-			x2.InterleaveHiGrouped(zero).AsUint64x8(), x3.InterleaveHiGrouped(zero).AsUint64x8(),
-		}
+		x0.InterleaveLoGrouped(zero).AsUint64x8(), x1.InterleaveLoGrouped(zero).AsUint64x8(),
+		x2.InterleaveLoGrouped(zero).AsUint64x8(), x3.InterleaveLoGrouped(zero).AsUint64x8(),
+	}, half{
+		x0.InterleaveHiGrouped(zero).AsUint64x8(), x1.InterleaveHiGrouped(zero).AsUint64x8(),
+		x2.InterleaveHiGrouped(zero).AsUint64x8(), x3.InterleaveHiGrouped(zero).AsUint64x8(),
+	}
 }
 
 // The loops below make n packs, and n is not zero. They take the matrix twice so that the compiler, seeing each entry

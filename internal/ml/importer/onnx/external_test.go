@@ -29,13 +29,13 @@ func TestLoadReadsOnlyPlainFilesBesideTheModel(t *testing.T) {
 		t.Fatal(err)
 	}
 	for entries, want := range map[string]string{
-		"location=w":                          "",
-		"location=./padded offset=3 length=8": "",
+		"location=w":                                               "",
+		"location=./padded offset=3 length=8":                      "",
 		fmt.Sprintf("location=w checksum=%x", sha1.Sum(data)):      "",
 		fmt.Sprintf("location=padded checksum=%x", sha1.Sum(data)): "is another model's",
-		"location=../secret":                         "not in the model's folder",
-		"location=" + filepath.Join(outer, "secret"): "not in the model's folder",
-		"location=*/_ORT_MEM_ADDR_/* offset=4096":    "not in the model's folder",
+		"location=../secret":                                       "not in the model's folder",
+		"location=" + filepath.Join(outer, "secret"):               "not in the model's folder",
+		"location=*/_ORT_MEM_ADDR_/* offset=4096":                  "not in the model's folder",
 		"length=8":                                   "not in the model's folder",
 		"location=link":                              "must be a plain file",
 		"location=inner":                             "must be a plain file",
