@@ -275,10 +275,13 @@ check-frames: .venv/installed build
 		duckdb==2.0.1 pyarrow==27.0.0 polars==2.2.0 polars-runtime-32==2.2.0 xarray==2026.9.0
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:python/tests:.cache/frames .venv/bin/python -B -m unittest other_frames test_labels test_frames test_table_cases
 
-# Fitted models of each library, with many options, against their own predict. make test takes a few, and none of CatBoost.
+# Fitted models of each library, and random pipelines, against their own predict. make test takes a few, and none of CatBoost.
+# PIPELINES is the first seed and their number, which takes about two core-hours.
+PIPELINES ?= 0 3500
 check-fitted: .venv/installed build
 	.venv/bin/pip install --quiet --disable-pip-version-check --no-deps --upgrade --target .cache/fitted catboost==1.2.10
 	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:.cache/fitted .venv/bin/python -B python/tests/fitted_models.py
+	SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src:.cache/fitted OMP_NUM_THREADS=1 .venv/bin/python -B python/tests/random_pipelines.py $(PIPELINES) 8
 
 # PyTorch takes several GB, so make test goes without it.
 .venv/torch: .venv/installed

@@ -131,7 +131,7 @@ func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) (
 	for i, v := range vectors[len(r.Stages)] {
 		number, saturated, ok := r.number(v)
 		if !ok {
-			return nil, r.refuse(in, column(r.Stages, i), v)
+			return nil, r.refuse(in, r.column(blame(r.Stages, vectors, i)), v)
 		}
 		if saturated {
 			note(r.Stages, i, false)

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -248,7 +249,7 @@ func (s Stage) appendGroup(y, group []float64) []float64 {
 	return y
 }
 
-// origin traces the i-th result of some stages back to one of the values that they were given, so that an error
+// origin traces the i-th result of some stages back to one of the values that they were given, so that a mark
 // can name it. Where a result depends on several values, it follows the first.
 func origin(stages []Stage, given, i int) int {
 	widths := []int{given}
@@ -276,4 +277,36 @@ func origin(stages []Stage, given, i int) int {
 		i %= widths[k]
 	}
 	return i
+}
+
+// blame is origin for a refusal, which comes of a test such as 0 < x. So it follows the first operand that is no constant.
+// vectors are what the stages were given, and their results.
+func blame(stages []Stage, vectors [][]float64, i int) int {
+	places := make([]float64, len(vectors[0])) // each value's origin plus 1, or 0 for a constant
+	for k := range places {
+		places[k] = float64(k + 1)
+	}
+	traced := [][]float64{places}
+	for k, s := range stages {
+		in, y := operands(s, traced), make([]float64, len(vectors[k+1]))
+		switch s.Op {
+		case "Constant":
+		case "Concat":
+			copy(y, slices.Concat(in...))
+		case "Pick":
+			y = s.Apply(in...)
+		case "ArgMax", "Sum":
+			for j, group := range slices.Collect(slices.Chunk(in[0], s.group(len(in[0])))) {
+				y[j] = cmp.Or(group...)
+			}
+		default:
+			for j := range y {
+				for _, x := range in {
+					y[j] = cmp.Or(y[j], x[j%len(x)])
+				}
+			}
+		}
+		traced = append(traced, y)
+	}
+	return max(0, int(traced[len(stages)][i])-1)
 }

@@ -18,10 +18,10 @@ import fitted_models as f
 import sliceproof
 from sliceproof._frames import from_frame
 from sliceproof._objects import as_table
-from sliceproof._prepare.fitted import forest
+from sliceproof._prepare.fitted import jumps
 
 
-class FittedTest(unittest.TestCase):
+class FittedCase(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(warnings.catch_warnings(action="ignore"))
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -30,10 +30,12 @@ class FittedTest(unittest.TestCase):
     def prepare(self, model: Any, samples: Any = f.TRAIN[:100], **options: Any) -> Any:
         return sliceproof.prepare(model, samples, self.out, quiet=True, **options)
 
+
+class FittedTest(FittedCase):
     def test_a_misreading_that_no_sample_shows_is_refused(self) -> None:
         model, _ = f.fit(f.lgb())
-        least_above = forest._least_above
-        self.enterContext(mock.patch.object(forest, "_least_above", lambda *given: np.nextafter(least_above(*given), -np.inf)))
+        least_above = jumps.least_above
+        self.enterContext(mock.patch.object(jumps, "least_above", lambda *given: np.nextafter(least_above(*given), -np.inf)))
         with self.assertRaisesRegex(sliceproof.Refused, "differs from its predict_proba by over 1e-05 on .* rows at the splits"):
             self.prepare(model)
         self.assertEqual(list(self.folder.iterdir()), [])
@@ -168,7 +170,7 @@ class FittedTest(unittest.TestCase):
             "objective, binary:hinge": f.fit(f.xgb(objective="binary:hinge")),
             "no predict_proba": f.fit(svm.LinearSVC(), f.TWO, f.full),
             "TfidfVectorizer takes the column 'kind' as text": f.fit(pipeline.make_pipeline(text, f.logistic()), f.TWO, f.filled),
-            "function <lambda> may do more than arithmetic": f.fit(pipeline.make_pipeline(preprocessing.FunctionTransformer(lambda x: x.fillna({"amount": 400})), f.lgb())),
+            "function <lambda>.*uses ffill": f.fit(pipeline.make_pipeline(preprocessing.FunctionTransformer(lambda x: x.assign(amount=x.amount.ffill())), f.lgb())),
             "of the function sin": f.fit(f.scaled(preprocessing.FunctionTransformer(np.sin), f.forest()), f.TWO, f.full),
         }
         for reason, (model, form) in refused.items():

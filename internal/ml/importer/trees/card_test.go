@@ -3,6 +3,7 @@ package trees_test
 import (
 	"cmp"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -183,6 +184,28 @@ func TestTwoClassesThatWouldGetOtherLabelsAreRefused(t *testing.T) {
 		}
 		if _, err := importGraph(g); (err == nil) != taken {
 			t.Errorf("%v: %v", labels, err)
+		}
+	}
+}
+
+// The test is x < 1 or 2 <= x < 3, and a missing value fails it. Each of its children is one leaf, which the file lists once.
+func TestAChainThatSharesItsChildrenKeepsItsAnswers(t *testing.T) {
+	g := graphOf(t, "xgboost_regressor")
+	g.Nodes[0].Attributes = map[string]any{
+		"n_targets": 1, "nodes_treeids": make([]int, 5), "nodes_nodeids": []int{0, 1, 2, 3, 4}, "nodes_featureids": make([]int, 5),
+		"nodes_modes": []string{"BRANCH_LT", "BRANCH_LT", "BRANCH_LT", "LEAF", "LEAF"}, "nodes_values": []float32{1, 2, 3, 0, 0},
+		"nodes_truenodeids": []int{3, 4, 3, 0, 0}, "nodes_falsenodeids": []int{1, 2, 4, 0, 0}, "nodes_missing_value_tracks_true": []int{0, 1, 0, 0, 0},
+		"target_treeids": []int{0, 0}, "target_nodeids": []int{3, 4}, "target_ids": []int{0, 0}, "target_weights": []float32{10, 20},
+	}
+	m, err := importGraph(g)
+	must(t, err)
+	card := receipt.PortsCard(m.Inputs, m.Outputs)
+	for x, want := range map[float64]float64{0: 10, 1: 20, 1.5: 20, 2: 10, 2.5: 10, 3: 20, math.NaN(): 20} {
+		in := m.Inputs[0]
+		claim, err := card.Quantize(&receipt.Request{Inputs: []receipt.Tensor{{Name: in.Name, Shape: in.Shape, Datatype: in.Datatype, Data: slices.Repeat([]float64{x}, in.Width())}}})
+		must(t, err)
+		if got := card.Dequantize(m.Run([][]byte{claim.Codes})[0])[0].Data[0]; got != want {
+			t.Errorf("%v gets %v, and not %v", x, got, want)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	unequal
 	member
 	isLeaf
+	// turning is no mode of a file. It holds below its first value, and changes its answer at each of them.
+	turning
 )
 
 // A test is what a split asks of a feature.
@@ -27,7 +29,7 @@ type test struct {
 	feature *scalar
 	double  bool // if not, the feature is rounded to float32
 	mode    mode
-	values  []float64 // the threshold or, for member, all of them in ascending order. None is NaN.
+	values  []float64 // the threshold or, for member and turning, all of them in ascending order. None is NaN.
 	missing bool      // the answer for NaN
 }
 
@@ -42,6 +44,9 @@ func (t *test) holds(v float64) bool {
 	case t.mode == member:
 		_, found := slices.BinarySearch(t.values, v)
 		return found
+	case t.mode == turning:
+		below, found := slices.BinarySearch(t.values, v)
+		return (below%2 == 0) != found
 	}
 	threshold := t.values[0]
 	return [...]bool{v <= threshold, v < threshold, v >= threshold, v > threshold, v == threshold, v != threshold}[t.mode]

@@ -86,6 +86,9 @@ func (g *grower) simplify(at, depth int) (int, error) {
 			n.values, n.no, n.missing = slices.Concat(n.values, next.values), next.no, n.missing || next.missing
 			n.normalize()
 		}
+		if g.turns(at, n, next) {
+			n.mode, n.values, n.no, n.missing = turning, slices.Concat(n.values, next.values), next.yes, n.missing || !next.missing
+		}
 	}
 	if g.isMisread(at) {
 		return 0, errors.New("two tests of equality lead to subtrees that differ, and that ONNX Runtime would take for one")
@@ -98,6 +101,18 @@ func (g *grower) simplify(at, depth int) (int, error) {
 	}
 	g.same[at] = g.shapes[key]
 	return g.same[at] - 1, nil
+}
+
+// turns reports whether a split and the next are one test, whose answer changes at each of their thresholds. That is how
+// prepare writes a split for which some numbers count as missing, so that neither the card shows them nor a subtree is copied.
+//
+// The file itself must list one child for both. Subtrees that are only alike stay apart, as in the versions that are published.
+func (g *grower) turns(at int, n, next listedNode) bool {
+	first := g.listed[at]
+	second := g.listed[first.no]
+	sharesChild := second.mode == less && (second.no == first.yes || g.listed[second.no].mode == less && g.listed[second.no].yes == first.yes)
+	areOrdered := n.mode == less && (next.mode == less || next.mode == turning) && next.column == n.column && n.values[0] < next.values[0]
+	return sharesChild && areOrdered && next.no == n.yes
 }
 
 // isMisread reports whether ONNX Runtime may merge a test of equality with the next, and so change the tree. It does

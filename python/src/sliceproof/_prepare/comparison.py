@@ -48,6 +48,7 @@ class Trials:
     ask: Callable[[Array], Sequence[Array]]
     #: Gives a request as the user knows it, if that is not as the file takes it.
     show: Callable[[int], object] | None = None
+    slack: float = 1  # the times that their errors may be over the limit, since float32's rounding grows with the distance from the samples
 
     @staticmethod
     def of(what: str, kind: Kind, requests: Sequence[Request], model: Model) -> "Trials":
@@ -210,6 +211,7 @@ class _Pairs:
             self.expected.append(np.stack([np.ravel(y) for y in wanted]).reshape(shape))
             self._ours.append(np.stack([np.ravel(y) for y in given]).reshape(shape))
         self._is_ordinary = np.array([group.kind is not Kind.ODD for group in groups])[self.group]
+        self._slack = np.array([group.slack for group in groups])[self.group]
 
     def _flat(self, y: Array) -> Array:
         return y.reshape(len(self.group), -1)
@@ -221,9 +223,9 @@ class _Pairs:
             if theirs.dtype.kind != "f":
                 wrong.append((distances(theirs, ours) > 0) & (self._limit.tolerance < 1 and not self._limit.is_quantized))
                 continue
-            errors = distances(theirs.reshape(-1, 1), ours.reshape(-1, 1))
+            errors = self._flat(distances(theirs.reshape(-1, 1), ours.reshape(-1, 1))) / self._slack[:, None]
             with np.errstate(over="ignore", invalid="ignore"):
-                wrong.append(self._limit.exceeded(_finite(self._flat(theirs)), self._flat(errors), _finite(self._flat(original)[self._is_ordinary])))
+                wrong.append(self._limit.exceeded(_finite(self._flat(theirs)), errors, _finite(self._flat(original)[self._is_ordinary])))
         return np.array(wrong)
 
     def accuracies(self, expected: list[Array], labels: Array | None = None) -> dict[str, Accuracy]:

@@ -12,14 +12,20 @@ from .preparation import Request
 
 _MAX_SMALL = 16  # values of a constant that a request may be compared with. A larger one is weights
 _MAX_CONSTANTS = 64
+_FEWEST, _VALUES = 18, 1 << 19  # requests, and the values that they may compute, however few the samples are
 _HUGE = 1e9  # From here on, a constant is a mask or stands for infinity.
 _LIKELY, _ODD = 1000, 300  # requests. The samples count among the likely ones
 
 
+def affordable(samples: int, values: int) -> int:
+    """Returns how many requests may be made, if the file computes so many values for each. They should take less time than all the rest."""
+    return max(_FEWEST, samples // 2 + _VALUES // values)
+
+
 def around(samples: Sequence[Request], file: onnx.ModelProto, count: int, has_jumps: bool, model: Model) -> list[Trials]:
-    """Makes all kinds of requests for a file, and no more of a kind than count. Only at a jump can last bits give another answer."""
-    mixed = likely(samples, max(0, min(count, _LIKELY) - len(samples)) * has_jumps, model)
-    return [mixed, *odd(samples, constants_of(file), min(count, _ODD), model)]
+    """Makes all kinds of requests for a file, about count in all at most. Only at a jump can last bits give another answer."""
+    mixed = likely(samples, max(0, min(count * 2 // 3, _LIKELY - len(samples))) * has_jumps, model)
+    return [mixed, *odd(samples, constants_of(file), min(count - len(mixed.requests), _ODD), model)]
 
 
 def constants_of(model: onnx.ModelProto) -> list[float]:
@@ -32,23 +38,25 @@ def constants_of(model: onnx.ModelProto) -> list[float]:
     return list(dict.fromkeys(float(value) for x in sorted(arrays, key=np.size) for value in x.ravel() if abs(value) < _HUGE))
 
 
-def likely(samples: Sequence[Request], count: int, model: Model) -> Trials:
-    """Makes requests whose values each come from any sample of the same shapes.
+def mixed(given: Array, count: int, random: np.random.Generator) -> Array:
+    """Returns rows whose values each come from any of some rows.
 
-    The fewer the samples are, the more of the values lie between two of theirs, or a little beyond. A value that is whole in all stays whole."""
-    random, requests = np.random.default_rng(0), [dict[str, Array]() for _ in range(count)]
+    The fewer those are, the more of the floats lie between two of theirs, or a little beyond. A value that is whole in all stays whole."""
+    shape = count, *given.shape[1:]
+    x, other = (np.take_along_axis(given, random.integers(len(given), size=shape), 0) for _ in range(2))
+    if x.dtype.kind != "f":
+        return x
+    between = x + random.uniform(-0.5, 1.5, shape) * (other - x)
+    between = np.where((np.nan_to_num(given) % 1 != 0).any(0), between, np.rint(between))
+    return np.where((random.random(shape) < 2 / len(given)) & (np.abs(between) <= np.finfo(x.dtype).max), between, x).astype(x.dtype)
+
+
+def likely(samples: Sequence[Request], count: int, model: Model) -> Trials:
+    """Mixes the samples that have the first one's shapes."""
+    random = np.random.default_rng(0)
     alike = [each for each in samples if all(x.shape == samples[0][name].shape for name, x in each.items())]
-    for name in samples[0] if count else ():
-        given = np.stack([each[name] for each in alike])
-        shape = count, *given.shape[1:]
-        x, other = (np.take_along_axis(given, random.integers(len(given), size=shape), 0) for _ in range(2))
-        if x.dtype.kind == "f":
-            between = x + random.uniform(-0.5, 1.5, shape) * (other - x)
-            between = np.where((np.nan_to_num(given) % 1 != 0).any(0), between, np.rint(between))
-            x = np.where((random.random(shape) < 2 / len(given)) & (np.abs(between) <= np.finfo(x.dtype).max), between, x).astype(x.dtype)
-        for i, request in enumerate(requests):
-            request[name] = x[i, ...]
-    return Trials.of("requests that were mixed of the samples", Kind.LIKELY, requests, model)
+    arrays = {name: mixed(np.stack([each[name] for each in alike]), count, random) for name in samples[0] if count}
+    return Trials.of("requests that were mixed of the samples", Kind.LIKELY, [{name: x[i, ...] for name, x in arrays.items()} for i in range(count)], model)
 
 
 def _held(values: Iterable[float], dtype: np.dtype[np.generic]) -> Array:

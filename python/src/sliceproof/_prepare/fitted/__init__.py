@@ -1,16 +1,18 @@
 """Preparing a model of XGBoost, LightGBM, CatBoost or scikit-learn, as it was fitted (docs/guides/prepare.md).
 
-A library's module reads the model into an ONNX graph, with features.py and forest.py. Nothing rests on that reading
-being right: the new file is compared with the model's own predict, on the samples and on rows from samples.py.
+A library's module reads the model into an ONNX graph, with features.py and forest.py. It takes only what it knows, since no test
+could show every misreading. The new file is then compared with the model's own predict, on the samples and on rows from samples.py.
 """
 
+import functools
+import itertools
 import os
 import re
 import secrets
 import tempfile
 import warnings
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -20,14 +22,16 @@ from numpy.typing import ArrayLike
 from onnx import helper
 
 from ..._frames import _is_missing, text_of_gap
-from .. import bound, exported, floats
+from .. import bound, exported, floats, made
+from ..comparison import Kind, OfSize, Trials, compare
 from ..graph import Array, Unsupported
-from ..preparation import Preparation, run_file
-from ..report import Report, compare
-from . import libraries, reasons
+from ..preparation import Preparation
+from ..report import Report
+from . import estimators, libraries, reasons
 from .features import GAP_TEXT, UNNAMED, Graph, Matrix, NeedsFloats, Number, Source
-from .samples import column_of, made_rows, rows_of, sources_of, table_of
+from .samples import FAR, column_of, made_rows, rows_of, sources_of, table_of
 
+_FAR_SLACK = 100  # A year of 0 is a thousand spreads from the samples, and float32's rounding grows as much.
 _MAX_TRIED = 2000  # of the samples
 _MAX_VALUES = 1 << 17  # of the samples that are tried
 
@@ -55,16 +59,17 @@ def _labels(table: Any) -> list[Any]:
     return list(table.columns if hasattr(table, "iloc") else range(table.shape[1]))
 
 
-def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int], named: reasons.Reasons | None, trees_only: bool) -> _Reading:
+def _read(model: Any, whole: Any, table: Any, method: str, shape: Sequence[int], named: reasons.Reasons | None, tolerance: float, trees_only: bool) -> _Reading:
     sources = sources_of(whole)
     if named is not None:
         reasons.assign(named, _labels(whole), sources)
-    g = Graph(trees_only, list(named or ()))
-    scores = libraries.of(model).read(g, model, Matrix([Number(source) for source in sources], table), method)
+    g = Graph(trees_only, tolerance, list(named or ()))
+    # A linear model's shares need each feature's mean over all the samples.
+    scores = estimators.scores_of(g, model, Matrix([Number(source) for source in sources], whole if named and not trees_only else table), method)
     if scores.width != np.prod(shape):
         raise Unsupported(f"prepare misreads it, since its {method} gives {np.prod(shape)} values")
     name = "probabilities" if method == "predict_proba" else "prediction"
-    outputs = {name: (scores.tensor, g.real if name == "prediction" else np.float32, shape)}
+    outputs = {name: (g.marked(scores.tensor), g.real if name == "prediction" else np.float32, shape)}
     if named:
         outputs[reasons.OUTPUT] = reasons.chosen(g, scores, method), np.float32, [len(named)]
     by_input: dict[str, list[Source]] = {}
@@ -82,7 +87,7 @@ def _gap(source: Source, value: Any) -> Any:
     """Returns what a client sends for a missing value."""
     if source.dtype is not object:
         return np.nan
-    return source.other_gap if source.other_gap and source.other_gap == text_of_gap(value) else GAP_TEXT
+    return text if (text := text_of_gap(value)) in source.gap_texts() else GAP_TEXT
 
 
 def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
@@ -97,29 +102,14 @@ def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
     return {name: np.stack(each, 1) for name, each in columns.items()}
 
 
-def _in_floats(file: onnx.ModelProto, arrays: dict[str, Array]) -> onnx.ModelProto:
+def _in_floats(file: onnx.ModelProto, arrays: dict[str, Array]) -> tuple[onnx.ModelProto, int]:
+    """Returns the file in floats, and the values that it computes for a request."""
     try:
-        return floats.written(Preparation(file, {name: np.repeat(x[:1], 2, 0) for name, x in arrays.items()}, floats.lower))
+        p = Preparation(file, {name: np.repeat(x[:1], 2, 0) for name, x in arrays.items()}, floats.lower)
+        return floats.written(p), floats.values_of(p)
     except Unsupported as reason:  # Its advice is for an exported file.
         cause = re.split(r": export|[.] Otherwise|; node", str(reason))[0]
         raise Unsupported(f"a step can't be proved in floats: {cause}") from None
-
-
-def _check(groups: Sequence[tuple[str, Any, Array]], proved: Array, method: str, g: Graph, tolerance: float) -> None:
-    """A prediction is held to its own size, or to the samples' usual one if that is greater."""
-    usual, start = float(np.sqrt(np.mean(groups[0][2] ** 2))), 0
-    for what, rows, expected in groups:
-        ours, start = proved[start : start + len(expected)].reshape(expected.shape), start + len(expected)
-        allowed = max(tolerance, g.rounding) * (1 if method == "predict_proba" else np.maximum(np.abs(expected), usual))
-        wrong = np.flatnonzero((~(np.abs(ours - expected) <= allowed) & ~(np.isnan(ours) & np.isnan(expected))).reshape(len(ours), -1).any(1))
-        if len(wrong):
-            row = rows.iloc[wrong[0]].to_dict() if hasattr(rows, "iloc") else rows[wrong[0]].tolist()
-            raise Unsupported(
-                f"the new file differs from its {method} by over {tolerance:g} on {len(wrong)} of {len(ours)} {what}. "
-                f"It gives {ours[wrong[0]]}, and not {expected[wrong[0]]}, for {row!s:.1000}. "
-                + "".join(f"Perhaps {doubt}. " for doubt in sorted(g.doubts))
-                + "A greater tolerance= writes the file anyway"
-            )
 
 
 def prepare(
@@ -134,6 +124,7 @@ def prepare(
     say: Callable[[str], None],
 ) -> Report:
     library = libraries.of(model)
+    libraries.own_class(model)
     method, names = library.method_of(model), library.names_of(model)
     whole = table_of(samples, names, columns, bound_columns)
     if labels is not None and np.size(labels) != len(whole):
@@ -151,47 +142,49 @@ def prepare(
     with warnings.catch_warnings(), np.errstate(all="ignore"), tempfile.TemporaryDirectory(dir=out.parent) as folder:
         warnings.simplefilter("ignore")
         try:
-            groups = [("samples", table, own(table))]
+            expected = own(table)
         except ValueError as error:
             raise ValueError(f"the model's own {method} refuses the samples: {error}") from error
         say("reading the model")
+        read = functools.partial(_read, model, whole, table, method, expected.shape[1:], named, tolerance)
         try:
-            reading = _read(model, whole, table, method, groups[0][2].shape[1:], named, True)
+            reading = read(trees_only=True)
         except NeedsFloats:
-            reading = _read(model, whole, table, method, groups[0][2].shape[1:], named, False)
-        for what, rows in made_rows(table, reading.sources):
-            try:
-                groups.append((what, rows, own(rows)))
-            except Exception:  # noqa: BLE001, S112 The model has no answer, and each library says so with errors of its own.
-                continue
-        parts = [_arrays(reading, rows) for _, rows, _ in groups]
-        arrays = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
-        arrays |= bound.add_inputs(reading.file, arrays, bound_columns)
+            reading = read(trees_only=False)
+        g, file, draft = reading.graph, reading.file, Path(folder, "prepared.onnx")
+        unread = bound.add_inputs(file, _arrays(reading, whole) if bound_columns else {}, bound_columns)
+
+        def inputs_of(rows: Any) -> dict[str, Array]:
+            return _arrays(reading, rows) | {name: np.repeat(x[:1], len(rows), 0) for name, x in unread.items()}
+
+        def trials(what: str, kind: Kind, rows: Any) -> Trials:
+            inputs = inputs_of(rows)
+            requests = [{name: x[i : i + 1] for name, x in inputs.items()} for i in range(len(rows))]
+            show = (lambda i: rows.iloc[i].to_dict()) if hasattr(rows, "iloc") else (lambda i: rows[i].tolist())
+            slack = _FAR_SLACK if what in FAR and not g.trees_only else 1
+            return Trials(what, kind, requests, lambda some: [expected[some] if rows is table else own(rows_of(rows, some))], show, slack)
 
         say("writing the file")
-        file, draft = reading.file, Path(folder, "prepared.onnx")
-        if not reading.graph.trees_only:
-            file = _in_floats(file, arrays)
-        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | reasons.metadata(reading.graph) | {"sliceproof.salt": secrets.token_hex(32)})
+        file, values = (file, 1) if g.trees_only else _in_floats(file, inputs_of(table))
+        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | reasons.metadata(g) | {"sliceproof.salt": secrets.token_hex(32)})
         onnx.save(file, draft)
         exported.make_exact(draft)
-        count, output = sum(len(rows) for _, rows, _ in groups), file.graph.output[0].name
-        say(f"comparing the file with the model's own {method} on {count} rows")
-        proved = run_file(draft, {f"row-{i}": {name: x[i : i + 1] for name, x in arrays.items()} for i in range(count)}, [output])
-        _check(groups, proved.outputs[0], method, reading.graph, tolerance)
+        say(f"comparing the file with the model's own {method}")
+        rows = made_rows(table, reading.sources, g.trees_only, made.affordable(len(table), values))
+        groups = [trials("samples", Kind.SAMPLES, table), *itertools.starmap(trials, rows)]
+        limit = OfSize(max(tolerance, g.rounding), 1 if method == "predict_proba" else None)
+        known = None if labels is None else np.asarray(labels).reshape(-1)[tried]
+        verdict = compare(draft, groups, [file.graph.output[0].name], limit, subject=f"its {method}", labels=known, doubts=sorted(g.doubts))
         os.replace(draft, out)
 
-    expected = np.concatenate([y for _, _, y in groups])
-    ours = proved.outputs[0].reshape(expected.shape)
-    accuracy = compare(expected[: len(table)], ours[: len(table)], None if labels is None else np.asarray(labels).reshape(-1)[tried])
-    accuracy = replace(accuracy, greatest=float(np.nanmax(np.abs(ours - expected))))
-    notes = sorted(reading.graph.notes)
+    inputs = {value.name for value in file.graph.input}
+    notes = sorted(g.notes)
     if method == "predict_proba" and hasattr(model, "classes_"):
         notes.append(f"The columns of probabilities are the classes {np.asarray(model.classes_).tolist()!s:.200}.")
-    if unread := [source.tensor for source in reading.sources if source.tensor not in arrays]:
-        notes.append(f"The model reads nothing of {', '.join(unread):.300}, so no receipt depends on those columns. bound= ties them to it.")
+    if spare := [source.tensor for source in reading.sources if source.tensor not in inputs]:
+        notes.append(f"The model reads nothing of {', '.join(spare):.300}, so no receipt depends on those columns. bound= ties them to it.")
     if unused := [name for name in bound_columns if all(source.tensor != name for source in reading.sources)]:
         notes.append(f"Receipts are tied to {unused!s:.300}. Whatever you compute from those before sending a request is outside the proof.")
-    if named and (left := [label for label, source in zip(_labels(whole), reading.sources, strict=True) if source.reason == UNNAMED and source.tensor in arrays]):
+    if named and (left := [label for label, source in zip(_labels(whole), reading.sources, strict=True) if source.reason == UNNAMED and source.tensor in inputs]):
         notes.append(f"No reason names the columns {left!s:.300}, so their share of the score is in none, and they are never a top reason.")
-    return _Report({output: accuracy}, None, 0, len(table), notes, {}, int(proved.marked[: len(table)].sum()), proved.row_cost, 0, count - len(table), method)
+    return _Report(verdict.outputs, None, 0, len(table), notes, {}, int(verdict.marked.sum()), verdict.row_cost, 0, verdict.made, method)

@@ -97,7 +97,9 @@ class _Features:
             source, keys, cases = columns[i]
             # A hash has 32 bits and a sign. The last stands for any unseen value, and so is none of those.
             hashed = np.append(np.array([0 if is_gap(value) else hashes[str(value)] for value in cases]).astype(np.int32), 1 << 40)
-            self.categories[k] = _Digit(g.code(source, keys, [is_gap(cases[-1]), False]), hashed)
+            if source.dtype is object:
+                source.compare_gaps(hashed[-3], hashed[-2])
+            self.categories[k] = _Digit(g.code(source, keys, [*map(is_gap, cases[len(keys) :]), False]), hashed)
         # A split's index counts the borders of the numbers, then the categories that are tested alone, then the borders of the statistics.
         first = sum(len(each.get("borders") or []) for each in self.numbers.values()) + sum(len(each.get("values", [])) for each in info.get("categorical_features", []))
         self.statistics = dict(enumerate([ctr for ctr in info.get("ctrs", []) for _ in ctr["borders"]], first))

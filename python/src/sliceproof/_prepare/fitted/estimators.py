@@ -6,20 +6,24 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array, Unsupported
-from . import exporter, forest, libraries, links, reasons, steps
+from . import demands, exporter, forest, libraries, links, nearest, reasons, steps
 from .features import Feature, Graph, Matrix, Scores
 from .forest import Forest, Tree
-from .functions import FUNCTIONS
 from .steps import kind_of
+from .values import FUNCTIONS
 
 _LINKS = {"IdentityLink": "Identity", "LogLink": "Exp"}
 _ACTIVATIONS = {"identity": "Identity", "relu": "Relu", "tanh": "Tanh", "logistic": "Sigmoid", "softmax": "Softmax", "exp": "Exp"}
 
 
+def _is_classifier(model: Any) -> bool:
+    return bool(np.size(getattr(model, "classes_", ())))  # CatBoost's regressor has an empty list.
+
+
 def method_of(model: Any) -> str:
     if hasattr(model, "predict_proba"):
         return "predict_proba"
-    if hasattr(model, "classes_"):
+    if _is_classifier(model):
         raise Unsupported("it is a classifier with no predict_proba: fit it inside a CalibratedClassifierCV")
     if not hasattr(model, "predict"):
         raise Unsupported("it has no predict")
@@ -37,19 +41,36 @@ def predict(model: Any, rows: Any, method: str) -> Any:
 
 
 def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    if hasattr(model, "steps"):
-        for _, step in model.steps[:-1]:
-            x = steps.transform(g, step, x)
-        return _any(g, model.steps[-1][1], x, method)
-    if hasattr(model, "best_estimator_"):
-        return _any(g, model.best_estimator_, x, method)
-    is_linear = type(model).__module__.startswith("sklearn.linear_model") and hasattr(model, "coef_") or kind_of(model) in ("LinearSVC", "LinearSVR", "LinearDiscriminantAnalysis")
-    return _MODELS.get(kind_of(model).removesuffix("Classifier").removesuffix("Regressor"), _linear if is_linear else exporter.read)(g, model, x, method)
+    return _reader(model)(g, model, x, method)
 
 
-def _any(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    scores: Scores = libraries.of(model).read(g, model, x, method)
+def _reader(model: Any) -> Callable[[Graph, Any, Matrix, str], Scores]:
+    kind = libraries.own_class(model)
+    is_linear = kind.__module__.startswith("sklearn.linear_model") and hasattr(model, "coef_") or kind.__name__ in ("LinearSVC", "LinearSVR", "LinearDiscriminantAnalysis")
+    other = _search if hasattr(model, "best_estimator_") else _linear if is_linear else exporter.read
+    return (_MODELS | _OF_MODELS).get(kind.__name__.removesuffix("Classifier").removesuffix("Regressor"), other)
+
+
+def scores_of(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    """Reads a model of any library."""
+    libraries.own_class(model)
+    if (library := libraries.of(model)) is None or not hasattr(model, method) and library.read is read:
+        raise Unsupported(f"prepare doesn't read the {method} of its {type(model).__name__}")
+    # A model of models refuses what those do. A gap or an infinity passes through a sum to the result, which is then marked.
+    if library.read is not read or _reader(model) not in (*_OF_MODELS.values(), _search, _linear, _perceptron, _gaussian_bayes):
+        demands.follow(g, x, lambda rows: library.predict(model, rows, method))
+    scores: Scores = library.read(g, model, x, method)
     return scores
+
+
+def _pipeline(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    for _, step in model.steps[:-1]:
+        x = steps.transform(g, step, x)
+    return scores_of(g, model.steps[-1][1], x, method)
+
+
+def _search(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
+    return scores_of(g, model.best_estimator_, x, method)
 
 
 def _tree(fitted: Any, values: Array, target: int = 0) -> Tree:
@@ -79,7 +100,6 @@ def _gradient_boosting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     if model.init not in (None, "zero"):
         raise Unsupported("its GradientBoosting starts from another model, by init=")
     trees = [_tree(each.tree_, each.tree_.value[:, 0] * model.learning_rate, k) for row in model.estimators_ for k, each in enumerate(row)]
-    forest.refuse_gaps(g, x.features)
     base = model._raw_predict_init(np.zeros((1, len(x.features)), np.float32))[0]
     return _boosted(g, model, forest.write(g, Forest(trees, base, forest.as_float32), x.features), method)
 
@@ -103,7 +123,6 @@ def _adaboost(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     count, shares = model.n_classes_, model.estimator_weights_ / model.estimator_weights_.sum()
     votes = np.array([[-2.0], [2.0]]) if count == 2 else np.where(np.eye(count), 1, -1 / (count - 1))
     trees = [_tree(each.tree_, share * votes[each.tree_.value[:, 0].argmax(1)]) for each, share in zip(model.estimators_, shares, strict=False)]
-    forest.refuse_gaps(g, x.features)
     sums = forest.write(g, Forest(trees, np.zeros(votes.shape[1]), forest.as_float32), x.features)
     return links.probabilities(g, sums, 1 / (count - 1)) if method == "predict_proba" else sums
 
@@ -128,7 +147,7 @@ def _linear(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     if method != "predict_proba":
         return links.linked(g, sums, _LINKS[type(model._base_loss.link).__name__]) if hasattr(model, "_base_loss") else sums
     if getattr(model, "loss", "") == "modified_huber":
-        return links.normalized(g, Scores(g.apply("Add", g.apply("Mul", g.apply("Clip", sums.tensor, -1, 1), 0.5), 0.5), sums.width, sums.shares))
+        return links.normalized(g, Scores(g.apply("Add", g.apply("Mul", g.apply("Clip", sums.tensor, -1, 1), 0.5), 0.5), sums.width, sums.shares), 1 / sums.width)
     is_one_against_rest = kind_of(model) == "SGDClassifier" or getattr(model, "multi_class", "") == "ovr" or getattr(model, "solver", "") == "liblinear"
     return links.normalized(g, links.linked(g, sums, "Sigmoid")) if is_one_against_rest else links.probabilities(g, sums)
 
@@ -172,6 +191,10 @@ def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
     knots, levels = calibrator.X_thresholds_.astype(np.float64), calibrator.y_thresholds_.astype(np.float64)
     if not len(rising := np.flatnonzero(np.diff(levels))):
         return g.apply("Add", g.apply("Mul", x, 0), levels[0])
+    # On a steep piece, the score's last bits move the probability by more than the tolerance.
+    errors = g.last_bits * np.maximum(np.abs(knots[rising]), 0 if 0 <= knots.min() <= knots.max() <= 1 else 1)
+    if (is_steep := np.diff(levels)[rising] * errors > g.tolerance * np.diff(knots)[rising]).any():
+        g.marks.append(g.node("And", g.apply("Greater", x, (knots[rising] - errors)[is_steep]), g.apply("Less", x, (knots[rising + 1] + errors)[is_steep])))
     shares = g.apply("Clip", g.apply("Div", g.apply("Sub", x, knots[rising]), np.diff(knots)[rising]), 0, 1)
     return g.apply("Add", g.node("ReduceSum", g.apply("Mul", shares, np.diff(levels)[rising]), np.array([1])), levels[0])
 
@@ -179,49 +202,51 @@ def _calibrator(g: Graph, calibrator: Any, x: str) -> str:
 def _calibrated(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     def one(pair: Any) -> Scores:
         has_margins = hasattr(pair.estimator, "decision_function")
-        scores = _any(g, pair.estimator, x, "decision_function" if has_margins else "predict_proba")
+        scores = scores_of(g, pair.estimator, x, "decision_function" if has_margins else "predict_proba")
         if pair.method == "temperature":
             logits = scores.tensor if has_margins else g.apply("Log", g.apply("Add", scores.tensor, 1e-12))
             return links.probabilities(g, Scores(logits, scores.width, scores.shares), float(pair.calibrators[0].beta_) * (2 if scores.width == 1 else 1))
         places = range(scores.width)[-len(pair.calibrators) :]
         parts = [_calibrator(g, calibrator, g.pick(scores.tensor, [k], scores.width)) for k, calibrator in zip(places, pair.calibrators, strict=True)]
-        return links.normalized(g, Scores(g.join(parts), len(parts), scores.shares))
+        return links.normalized(g, Scores(g.join(parts), len(parts), scores.shares), 1 / len(parts) if pair.method == "isotonic" else None)
 
     return _mean(g, [one(pair) for pair in model.calibrated_classifiers_])
 
 
 def _voting(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     g.refuse_reasons("the models that vote have no raw score in common")
-    return _mean(g, [_any(g, each, x, method) for each in model.estimators_], model._weights_not_none)
+    return _mean(g, [scores_of(g, each, x, method) for each in model.estimators_], model._weights_not_none)
 
 
 def _bagging(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    return _mean(g, [_any(g, each, steps.picked(x, places), method) for each, places in zip(model.estimators_, model.estimators_features_, strict=True)])
+    return _mean(g, [scores_of(g, each, steps.picked(x, places), method) for each, places in zip(model.estimators_, model.estimators_features_, strict=True)])
 
 
 def _stacking(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     g.refuse_reasons("a stack's last model reads other models' scores, and not the columns")
     features: list[Feature] = []
     for each, own in zip(model.estimators_, [own for own in model.stack_method_ if own != "drop"], strict=True):
-        scores = _any(g, each, x, own)
+        scores = scores_of(g, each, x, own)
         g.scores.add(scores.tensor)
+        if not g.trees_only:  # Trees would take a NaN that stands for a refusal for a gap.
+            g.marks.append(g.node("Not", g.apply("Less", g.apply("Abs", scores.tensor), np.inf)))
         features += g.computed(scores.tensor, scores.width, g.real)[own == "predict_proba" and scores.width == 2 :]
-    return _any(g, model.final_estimator_, Matrix(features + x.features * model.passthrough, model.transform(x.sample)), method)
+    return scores_of(g, model.final_estimator_, Matrix(features + x.features * model.passthrough, model.transform(x.sample)), method)
 
 
 def _side_by_side(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    if hasattr(model, "classes_") and kind_of(model) != "OneVsRestClassifier":
+    if _is_classifier(model) and kind_of(model) != "OneVsRestClassifier":
         raise Unsupported("it is a classifier of several targets: train a model for each")
-    parts = [_any(g, each, x, method) for each in model.estimators_]
+    parts = [scores_of(g, each, x, method) for each in model.estimators_]
     scores = Scores(g.join([g.pick(part.tensor, [part.width - 1], part.width) for part in parts]), len(parts), sum((part.shares for part in parts), ()))
-    return links.normalized(g, scores) if method == "predict_proba" and not model.multilabel_ else scores
+    return links.normalized(g, scores, 0 if g.trees_only else None) if method == "predict_proba" and not model.multilabel_ else scores
 
 
 def _transformed_target(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
-    scores, transformer = _any(g, model.regressor_, x, method), model.transformer_
+    scores, transformer = scores_of(g, model.regressor_, x, method), model.transformer_
     y = scores.tensor
     if kind_of(transformer) == "FunctionTransformer":
-        if transformer.inverse_func not in (None, *FUNCTIONS):
+        if transformer.inverse_func not in (None, np.exp, np.expm1, np.log, np.log1p, np.log2, np.log10, np.sqrt, np.square, np.abs, np.negative):
             raise Unsupported("its inverse_func is not one of NumPy's exponentials or logarithms")
         for op, values in FUNCTIONS.get(transformer.inverse_func, []):
             y = g.apply(op, y, *values)
@@ -241,6 +266,12 @@ _MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
     "IsolationForest": _isolation_forest,
     "GaussianNB": _gaussian_bayes,
     "MLP": _perceptron,
+    "KNeighbors": nearest.neighbours,
+    **dict.fromkeys(["KMeans", "MiniBatchKMeans"], nearest.cluster),
+}
+_OF_MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
+    "Pipeline": _pipeline,
+    **dict.fromkeys(["RFE", "RFECV"], lambda g, model, x, method: scores_of(g, model.estimator_, steps.transform(g, model, x), method)),
     "CalibratedClassifierCV": _calibrated,
     "Voting": _voting,
     "Bagging": _bagging,
@@ -248,6 +279,6 @@ _MODELS: dict[str, Callable[[Graph, Any, Matrix, str], Scores]] = {
     "OneVsRest": _side_by_side,
     "MultiOutput": _side_by_side,
     "TransformedTarget": _transformed_target,
-    "FrozenEstimator": lambda g, model, x, method: _any(g, model.estimator, x, method),
-    **dict.fromkeys(["FixedThreshold", "TunedThresholdClassifierCV"], lambda g, model, x, method: _any(g, getattr(model, "estimator_", model.estimator), x, method)),
+    "FrozenEstimator": lambda g, model, x, method: scores_of(g, model.estimator, x, method),
+    **dict.fromkeys(["FixedThreshold", "TunedThresholdClassifierCV"], lambda g, model, x, method: scores_of(g, getattr(model, "estimator_", model.estimator), x, method)),
 }

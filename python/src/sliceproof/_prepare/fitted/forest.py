@@ -1,12 +1,10 @@
 """Any library's trees in one form, and their ONNX node.
 
-A split tests a feature, which some steps have computed from a column. Those steps are not written. If they keep the
-values' order, a search with the steps' own code finds the least value of the column that passes the split, and that becomes
-the threshold. So no rounding can send a request another way than in training, and the steps' constants stay secret.
+jumps.py moves each threshold back through the steps before the trees, so those steps' constants stay secret.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -14,12 +12,11 @@ from onnx import AttributeProto, helper, numpy_helper
 
 from ..graph import Array, Unsupported
 from ..writer import ML
-from . import reasons
+from . import jumps, reasons
 from .features import Coded, Feature, Function, Graph, Number, Scores, Source
 
 _LARGEST = float(np.finfo(np.float32).max)
 _MAX_LISTED = 1 << 12
-_GRID = np.concatenate([-np.geomspace(1e30, 1e-30, 200), [0], np.geomspace(1e-30, 1e30, 200)])
 
 
 @dataclass
@@ -44,6 +41,7 @@ class Forest:
     base: Array  # of each score
     read: Function  # what the library does to a feature first, such as rounding it to float32
     gap_values: Sequence[float] = ()  # which stand for a gap, as NaN does
+    is_sparse: bool = False  # whether a feature that is 0, before it is read, is a gap
     above: float = np.nextafter(0, -1)  # A feature above this is a category once its fraction is dropped.
 
 
@@ -53,28 +51,6 @@ def as_float32(x: Array) -> Array:
 
 def as_float64(x: Array) -> Array:
     return x.astype(np.float64)
-
-
-def _least_above(function: Function, limits: Array, dtype: Any) -> Array:
-    """Returns, for each limit, the least value that a rising function takes above it. That is infinite if there is none."""
-    whole = np.dtype(f"i{np.dtype(dtype).itemsize}")
-
-    def value(key: Array) -> Array:  # The floats of one sign have the order of their bits.
-        return np.asarray(np.copysign(np.abs(key).astype(whole).view(dtype), key), dtype)
-
-    top = int(np.array(_LARGEST, dtype).view(whole))
-    low, high = np.full(len(limits), -top - 1), np.full(len(limits), top + 1)
-    while (low + 1 < high).any():
-        middle = np.where(low + 1 < high, (low >> 1) + (high >> 1) + (low & high & 1), high)
-        passes = (function(value(middle.clip(-top, top))) > limits) | (middle == high)
-        low, high = np.where(passes, low, middle), np.where(passes, middle, high)
-    return np.where(high > top, np.inf, value(high.clip(-top, top))).astype(np.float64)
-
-
-def _rises(values: Array) -> bool:
-    """NaN may come first, as for a logarithm."""
-    ordered = np.where(np.isnan(values), -np.inf, values)
-    return bool((ordered[1:] >= ordered[:-1]).all())
 
 
 @dataclass(frozen=True)
@@ -93,6 +69,7 @@ class _Splits:
         self.g, self.forest, self.nodes = g, forest, nodes
         self.inputs: dict[_Moved | str, int] = {}  # A string is a tensor that is 0 for yes, and 1 for no.
         self.input, self.threshold, self.nan_is_yes = np.zeros(len(nodes.yes), int), np.zeros(len(nodes.yes)), np.zeros(len(nodes.yes), bool)
+        self.turns: dict[int, tuple[bool, Array]] = {}  # for a split with secret gaps: its answer for the least values, and where that changes
         self.is_narrow = True  # whether each test gives the same answer once its source is rounded to float32
 
     def _place(self, key: _Moved | str) -> int:
@@ -107,8 +84,7 @@ class _Splits:
             return
         if feature.source.dtype is object:
             raise Unsupported(f"the column {feature.source.tensor!r} has strings, and the trees take numbers there")
-        grid = np.sort(np.append(_GRID, [values[0] for op, values in feature.steps or () if op == "Swap"]))
-        self._add_number(feature if _rises(feature.function(grid.astype(feature.source.dtype))) else self.g.settled(feature), at)
+        self._add_number(self.g.rising(feature), at)
 
     def _whole(self, feature: Number, keys: list[int]) -> Coded:
         """Makes a category of a number, for a model that was trained on codes."""
@@ -116,7 +92,7 @@ class _Splits:
         source.edges.append(np.array([-1, *keys, keys[-1] + 1], np.float64))
         # A request is marked if the card doesn't list its category. Nor should the list show which categories are tested.
         given = np.asarray([] if source.given is None else source.given, np.float64)
-        keys = sorted({*keys, *given[np.isfinite(given)].astype(int).tolist(), *map(int, self.forest.gap_values), *range(min(keys[-1], _MAX_LISTED))})
+        keys = sorted({*keys, *given[np.isfinite(given)].astype(int).tolist(), *(int(gap) for gap in self.forest.gap_values if np.isfinite(gap)), *range(min(keys[-1], _MAX_LISTED))})
         x = g.block([source], np.float32 if self.forest.read is as_float32 else np.float64)
         x = g.cast(x, np.float64)
         x = g.node("Floor", g.node("Where", g.node("Greater", x, np.array(self.forest.above, np.float64)), g.node("Abs", x), x))
@@ -124,7 +100,7 @@ class _Splits:
 
     def _add_coded(self, feature: Coded, at: Array) -> None:
         nodes, values = self.nodes, self.forest.read(feature.table).astype(np.float64)
-        is_nan, is_skipped, whole = np.isnan(values), np.isin(values, self.forest.gap_values), np.trunc(values)
+        is_nan, is_skipped, whole = np.isnan(values), np.isin(values, self.forest.gap_values) | (feature.table == 0) & self.forest.is_sparse, np.trunc(values)
         known: dict[Any, int] = {}
         for i in at.tolist():
             members, skips = nodes.members.get(i), np.asarray(nodes.skips)[i]
@@ -137,52 +113,95 @@ class _Splits:
             self.input[i], self.threshold[i] = known[test], 0.5
 
     def _add_number(self, feature: Number, at: Array) -> None:
-        nodes, source = self.nodes, feature.source
+        nodes, source, forest = self.nodes, feature.source, self.forest
 
         def function(x: Array) -> Array:
-            return self.forest.read(feature.function(x)).astype(np.float64)
+            return forest.read(feature.function(x)).astype(np.float64)
 
-        def least_above(limits: Any, rising: Function = function) -> Array:
-            found = _least_above(rising, np.asarray(limits, np.float64), source.dtype)
-            inner = found[np.abs(found) < _LARGEST]
-            source.edges.append(inner)
-            self.is_narrow &= source.dtype is np.float32 or bool((as_float32(np.nextafter(inner, -np.inf)) < as_float32(inner)).all())
-            return found
+        def span(rising: Function, value: float) -> tuple[float, float]:
+            low, high = jumps.least_above(rising, [np.nextafter(value, -np.inf), value], source)
+            return -np.inf if value == -np.inf else low, high
 
         limits, which = np.unique(nodes.limit[at], return_inverse=True)
-        self.threshold[at] = least_above(limits)[which]
-        of_nan, of_least = function(np.array([np.nan, -_LARGEST], source.dtype))
-        undefined = [(-np.inf, least_above([0], lambda x: ~np.isnan(function(x)))[0])] if np.isnan(of_least) else []  # The logarithm of 0 is no gap.
-        skipped = [tuple(least_above([np.nextafter(value, -np.inf), value])) for value in self.forest.gap_values]
-        skips, gap_is_yes = np.asarray(nodes.skips)[at], nodes.gap_is_yes[at]
-        self.nan_is_yes[at] = np.where(np.isnan(of_nan) | skips & (of_nan in self.forest.gap_values), gap_is_yes, of_nan <= nodes.limit[at])
+        self.threshold[at] = jumps.least_above(function, limits, source)[which]
+        self._note(source, self.threshold[at])
+        undefined = [(-np.inf, jumps.defined_from(function, source))]  # The logarithm of 0 is no gap.
+        skipped = [span(function, value) for value in forest.gap_values] + ([span(feature.function, 0)] if forest.is_sparse else [])
+        of_gap = feature.function(np.array([np.nan], source.dtype))
+        of_nan, skips, gap_is_yes = float(forest.read(of_gap)[0]), np.asarray(nodes.skips)[at], nodes.gap_is_yes[at]
+        is_skipped = of_nan in forest.gap_values or forest.is_sparse and of_gap[0] == 0
+        self.nan_is_yes[at] = np.where(np.isnan(of_nan) | skips & is_skipped, gap_is_yes, of_nan <= nodes.limit[at])
         for skip, yes in sorted(set(zip(skips.tolist(), gap_is_yes.tolist(), strict=True))):
-            gaps = tuple((low, high) for low, high in undefined + skipped * skip if low < high)
-            self.input[at[(skips == skip) & (gap_is_yes == yes)]] = self._place(_Moved(source, gaps, (-np.inf if yes else np.inf) if gaps else 0))
+            gaps, some = tuple((low, high) for low, high in undefined + skipped * skip if low < high or np.isnan(high) > np.isnan(low)), at[(skips == skip) & (gap_is_yes == yes)]
+            if gaps and self.g.trees_only and not feature.is_as_given:  # Where a scaler gives 0 is its mean, which the card may not show.
+                self._note(source, np.ravel(gaps))
+                self.turns |= {i: _turns(self.threshold[i], gaps, yes) for i in some.tolist()}
+                gaps = ()
+            self.input[some] = self._place(_Moved(source, gaps, (-np.inf if yes else np.inf) if gaps else 0))
+            if gaps:  # A moved value must take its side of any threshold.
+                self.threshold[some] = np.where(np.isnan(self.threshold[some]) & (not yes), np.inf, self.threshold[some])
 
-    def write(self, dtype: Any) -> tuple[str, Array]:
-        """Returns the node's input, and each split's column in it."""
+    def _note(self, source: Source, thresholds: Array) -> None:
+        inner = thresholds[np.abs(thresholds) < _LARGEST]
+        self.is_narrow &= source.dtype is np.float32 or bool((as_float32(np.nextafter(inner, -np.inf)) < as_float32(inner)).all())
+
+    def write(self, dtype: Any) -> tuple[list[str], Array]:
+        """Returns the node's input, and each split's column in it. If some sources are inexact, there are two inputs, with their least and their greatest values."""
         g = self.g
         plain = [key for key in self.inputs if isinstance(key, _Moved) and not key.gaps]
         moved = [key for key in self.inputs if isinstance(key, _Moved) and key.gaps]
         tests = [key for key in self.inputs if isinstance(key, str)]
-        parts = [g.block([key.source for key in plain], dtype)] if plain else []
-        for key in moved:
-            y = x = g.block([key.source], dtype)
-            for low, high in key.gaps:
-                inside = g.node("And", g.node("GreaterOrEqual", x, np.array(max(low, -_LARGEST), dtype)), g.node("Less", x, np.array(min(high, _LARGEST), dtype)))
-                y = g.node("Where", inside, np.array(key.end, dtype), y)
-            parts.append(y)
-        parts += [g.cast(g.join(tests + g.checks), dtype)] if tests or g.checks else []
+        errors = {key.source.tensor: error for key in plain + moved if (error := g.error_of(key.source))}
+        if not g.trees_only:  # A proof in floats would leave out a spare column.
+            g.marks, g.checks = g.marks + [g.apply("Greater", check, 0) for check in g.checks], []
+        last = [g.cast(g.join(tests + g.checks), dtype)] if tests or g.checks else []
+
+        def joined(op: str) -> str:
+            shifted = {tensor: g.node(op, tensor, error) for tensor, error in errors.items()}
+            sources = {key: replace(key.source, tensor=shifted.get(key.source.tensor, key.source.tensor)) for key in plain + moved}
+            parts = [g.block([sources[key] for key in plain], dtype)] if plain else []
+            for key in moved:
+                x, y = g.block([key.source], key.source.dtype), g.block([sources[key]], dtype)
+                for low, high in key.gaps:
+                    inside = jumps.reaches(g, x, low, key.source.dtype) if low > -np.inf else g.node("Not", g.node("IsNaN", x))
+                    inside = inside if np.isnan(high) else g.node("And", inside, g.node("Not", jumps.reaches(g, x, high, key.source.dtype)))
+                    y = g.node("Where", inside, np.array(key.end, dtype), y)
+                parts.append(y)
+            return g.join(parts + last)
+
         g.checks, order = [], [self.inputs[key] for key in plain + moved] + [self.inputs[key] for key in tests]
-        return g.join(parts), np.argsort(order)[self.input]
+        return [joined(op) for op in ("Sub", "Add")[: 1 + bool(errors)]], np.argsort(order)[self.input]
 
 
-def refuse_gaps(g: Graph, features: Sequence[Feature]) -> None:
-    """Is for a model whose own predict refuses a gap that no step has filled."""
-    numbers = [f for f in features if isinstance(f, Number) and f.source.dtype is not object]
-    if sources := [f.source for f in numbers if np.isnan(f.function(np.full(1, np.nan, f.source.dtype))[0])]:
-        g.checks.append(g.node("Gather", np.zeros(1, np.float32), g.cast(g.node("IsNaN", g.block(sources, np.float32)), np.int64)))
+def _turns(threshold: float, gaps: Sequence[tuple[float, float]], gap_is_yes: bool) -> tuple[bool, Array]:
+    """Returns a split's answer for the least values, and the values at which that changes. NaN stands for a limit that no value reaches."""
+    starts = np.unique([-np.inf, threshold, *np.ravel(gaps)])
+    starts = starts[~np.isnan(starts)]
+    answers = np.where(np.any([(low <= starts) & ~(high <= starts) for low, high in gaps], 0), gap_is_yes, ~(threshold <= starts))
+    return bool(answers[0]), starts[1:][np.diff(answers)]
+
+
+def _listed(splits: _Splits, kept: Array, tree: Array, columns: Array) -> dict[str, Array]:
+    """Returns the attributes of the nodes. A split whose answer changes several times becomes a chain of splits that share its children, which the importer joins again."""
+    nodes = splits.nodes
+    rows = {"nodeids": kept, "treeids": tree[kept], "featureids": columns[kept], "values": splits.threshold[kept], "missing_value_tracks_true": splits.nan_is_yes[kept]}
+    rows |= {"truenodeids": nodes.yes[kept], "falsenodeids": nodes.no[kept]}
+    added: list[tuple[Any, ...]] = []
+    for i, (is_yes, turns) in splits.turns.items():
+        sides, chain = (nodes.yes[i], nodes.no[i])[:: 1 if is_yes else -1], []
+        numbers = [i, *(len(nodes.yes) + len(added) + k for k in range(len(turns) - 1)), sides[len(turns) % 2]]
+        for k, turn in enumerate(turns if len(turns) else [np.nan]):
+            chain.append((numbers[k], tree[i], columns[i], turn, (splits.nan_is_yes[i] == is_yes) == (k % 2 == 0), sides[k % 2], numbers[k + 1] if len(turns) else sides[1]))
+        for each, value in zip(rows.values(), chain[0], strict=True):
+            each[np.searchsorted(kept, i)] = value
+        added += chain[1:]
+    if added:
+        rows = {name: np.append(each, more) for (name, each), more in zip(rows.items(), zip(*added, strict=True), strict=True)}
+        rows = {name: each[np.argsort(rows["treeids"], kind="stable")] for name, each in rows.items()}
+    # No value is above infinity, and every value is at most that.
+    values, is_leaf = rows["values"], rows["truenodeids"] < 0
+    modes = np.select([is_leaf, np.isnan(values), values == -np.inf], [b"LEAF", b"BRANCH_LEQ", b"BRANCH_GT"], b"BRANCH_LT")
+    return rows | {"modes": modes, "values": np.where(values > -np.inf, values, np.inf)} | {name: rows[name].clip(0) for name in ("truenodeids", "falsenodeids")}
 
 
 def _joined(trees: Sequence[Tree]) -> tuple[Tree, Array]:
@@ -218,7 +237,7 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
         g.given.add(source.tensor)
         if source.tensor in g.scores:
             g.leave_trees()
-        if source.given is None and source.dtype is np.float32:
+        if source.given is None and not g.trees_only:
             g.doubts.add("a step that mixes columns before its trees is computed in float32, so last bits can move a value across a split")
         elif source.dtype is not object and not source.keys and source.given is not None and source.given.dtype.name == "category":
             g.code(source, source.given.dtype.categories.tolist())  # which tells clients that the column is meant by its values
@@ -237,7 +256,7 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
     if not splits.is_narrow and not g.trees_only:
         raise Unsupported("its trees tell doubles apart, and beside other models they are proved in float32: give the samples' numbers as float32, to which requests are then rounded")
     dtype = np.float32 if splits.is_narrow else np.float64
-    x, columns = splits.write(dtype)
+    inputs, columns = splits.write(dtype)
 
     tree = np.searchsorted(roots, np.arange(len(nodes.yes)), "right") - 1
     width, targets = nodes.values.shape[1], np.array([each.target for each in forest.trees])
@@ -247,16 +266,22 @@ def write(g: Graph, forest: Forest, features: Sequence[Feature]) -> Scores:
         parts = reasons.portions(g, features)[np.where(nodes.yes < 0, 0, nodes.feature).clip(max=len(features) - 1)]
         terms = _add_shares(terms, forest.base, reasons.along_paths(levels, nodes.yes, nodes.no, nodes.values, nodes.cover, parts), tree, targets)
     (at, target, weight), base = terms, np.pad(forest.base, (0, count * named))
-    lists = {
-        "nodes_treeids": tree[kept], "nodes_nodeids": kept, "nodes_featureids": columns[kept], "nodes_missing_value_tracks_true": splits.nan_is_yes[kept],
-        "nodes_truenodeids": nodes.yes[kept].clip(0), "nodes_falsenodeids": nodes.no[kept].clip(0),
-        "target_treeids": tree[at], "target_nodeids": at, "target_ids": target,
-    }  # fmt: skip
-    y = g.node("TreeEnsembleRegressor", x, domain=ML, n_targets=len(base))
-    attributes = g.nodes[-1].attribute
-    # The helper of ONNX looks at each value of a list in Python.
-    attributes.extend(AttributeProto(name=name, type=AttributeProto.INTS, ints=values.ravel().astype(int).tolist()) for name, values in lists.items())
-    attributes.add(name="nodes_modes", type=AttributeProto.STRINGS, strings=np.where(nodes.yes[kept] < 0, b"LEAF", b"BRANCH_LT").tolist())
-    for name, values in {"nodes_values": splits.threshold[kept], "target_weights": weight, "base_values": base}.items():
+    if len(inputs) > 1:  # One more sum tells whether both inputs reach the same leaves.
+        order = np.argsort(np.append(at, leaves), kind="stable")
+        names = np.random.default_rng(0).integers(1 << 24, size=len(leaves)) // len(roots)
+        at, target, weight = (np.append(*pair)[order] for pair in ((at, leaves), (target, np.full(len(leaves), len(base))), (weight, names)))
+        base = np.append(base, 0)
+    listed = {f"nodes_{name}": values for name, values in _listed(splits, kept, tree, columns).items()}
+    attributes = [AttributeProto(name="nodes_modes", type=AttributeProto.STRINGS, strings=listed.pop("nodes_modes").tolist())]
+    for name, values in {"nodes_values": listed.pop("nodes_values"), "target_weights": weight, "base_values": base}.items():
         attributes.append(helper.make_attribute(name + "_as_tensor", numpy_helper.from_array(values.astype(dtype))))
-    return reasons.with_shares(g, g.cast(y, g.real), count)
+    # The helper of ONNX looks at each value of a list in Python.
+    listed |= {"target_treeids": tree[at], "target_nodeids": at, "target_ids": target}
+    attributes += [AttributeProto(name=name, type=AttributeProto.INTS, ints=values.ravel().astype(int).tolist()) for name, values in listed.items()]
+    sums = []
+    for x in inputs:
+        sums.append(g.node("TreeEnsembleRegressor", x, domain=ML, n_targets=len(base)))
+        g.nodes[-1].attribute.extend(attributes)
+    if len(sums) > 1:
+        g.marks.append(g.node("Not", g.node("Equal", *(g.pick(y, [len(base) - 1], len(base)) for y in sums))))
+    return reasons.with_shares(g, g.cast(g.pick(sums[0], range(count * (1 + named)), len(base)), g.real), count)

@@ -1,83 +1,114 @@
-"""The function of a FunctionTransformer. It is called on one row of objects, which record what it does to them.
+"""The function of a FunctionTransformer. It is called on one row of stand-ins, which record what it does to them (see tracing.py)."""
 
-What passes the objects by, such as fillna, is not recorded. The comparison with predict then refuses the file.
-"""
-
-import numbers
-import operator
+import builtins
+import functools
+import importlib
+import sys
+import types
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from ..graph import Unsupported
-from .features import Coded, Feature, Graph, Matrix, Number, Source, Step
-
-FUNCTIONS: dict[Any, list[Step]] = {
-    np.log: [("Log", ())], np.log1p: [("Add", (1,)), ("Log", ())], np.log2: [("Log", ()), ("Div", (np.log(2),))], np.log10: [("Log", ()), ("Div", (np.log(10),))],
-    np.exp: [("Exp", ())], np.expm1: [("Exp", ()), ("Sub", (1,))], np.sqrt: [("Sqrt", ())], np.abs: [("Abs", ())], np.negative: [("Neg", ())],
-}  # fmt: skip
-_OPERATORS = {"add": "Add", "sub": "Sub", "mul": "Mul", "truediv": "Div", "pow": "Pow"}
+from . import demands, tracing
+from .features import Coded, Feature, Graph, Matrix
+from .values import Unknown, Value
 
 
-class _Value:
-    """NumPy and pandas compute on objects by calling their operators, and their methods such as log."""
+class _Maker:
+    """Stands for a function or a class that makes frames or arrays. Unlike the others, those never ask what they are given how to do that."""
 
-    def __init__(self, g: Graph, feature: Feature, dtype: Any) -> None:
-        self.g, self.feature, self.dtype = g, feature, dtype
+    def __init__(self, real: Any) -> None:
+        self._real = real
 
-    def through(self, function: Callable[[Any], Any], steps: list[Step]) -> "_Value":
-        return _Value(self.g, self.feature.through(lambda x: function(x.astype(self.dtype)), steps), self.dtype)
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        if self._real in (np.array, np.asarray) and len(args) > 1:
+            args, options = args[:1], options | {"dtype": args[1]}
+        return tracing.moving(self._real)(*args, **options)
 
-    def _tensor(self, other: Any, dtype: Any) -> Any:
-        if not isinstance(other, _Value):
-            return np.array(other, dtype)
-        if isinstance(other.feature, Coded):
-            return self.g.cast(self.g.dense([other.feature]), dtype)
-        return self.g.numbers([other.feature], dtype)
+    def __getitem__(self, parts: Any) -> Any:
+        return tracing.traced(self._real[tracing.held(parts)])
 
-    def combined(self, name: str, other: Any, is_first: bool) -> Any:
-        if not isinstance(other, (_Value, numbers.Real)):
-            return NotImplemented
-        op = _OPERATORS[name]
-        if not isinstance(other, _Value) and (is_first or op in ("Add", "Mul")):
-            return self.through(lambda x: getattr(operator, name)(x, other), [(op, (float(other),))])
-        is_single = all(each.dtype is np.float32 for each in (self, other) if isinstance(each, _Value))
-        dtype = np.float32 if is_single else self.g.real
-        operands = [self._tensor(each, dtype) for each in ((self, other) if is_first else (other, self))]
-        return _Value(self.g, Number(Source(self.g.node(op, *operands), 0, 1, dtype)), dtype)
-
-    def __abs__(self) -> "_Value":
-        return self.through(np.abs, FUNCTIONS[np.abs])
-
-    def __neg__(self) -> "_Value":
-        return self.through(np.negative, FUNCTIONS[np.negative])
-
-    def __bool__(self) -> bool:
-        raise TypeError("it makes a choice")
+    def __instancecheck__(self, x: Any) -> bool:
+        return isinstance(x, self._real)
 
 
-for _function, _steps in FUNCTIONS.items():
-    setattr(_Value, _function.__name__, lambda self, function=_function, steps=_steps: self.through(function, steps))
-for _name in _OPERATORS:
-    setattr(_Value, f"__{_name}__", lambda self, other, name=_name: self.combined(name, other, True))
-    setattr(_Value, f"__r{_name}__", lambda self, other, name=_name: self.combined(name, other, False))
+class _Library:
+    """Stands for NumPy or pandas in the function's own names."""
+
+    def __init__(self, real: types.ModuleType) -> None:
+        self._real = real
+
+    def __getattr__(self, name: str) -> Any:
+        return _stand_in(getattr(self._real, name), {})
+
+
+def _is_library(x: Any) -> bool:
+    return isinstance(x, types.ModuleType) and x.__name__ in ("numpy", "pandas")
+
+
+def _holds_library(cell: types.CellType) -> bool:
+    try:
+        return _is_library(cell.cell_contents)
+    except ValueError:  # The cell is empty.
+        return False
+
+
+def _stand_in(x: Any, done: dict[int, Any]) -> Any:
+    """Returns what a name of the user's stands for while the function is traced. This only lets more be followed: a real function would raise Unknown.
+
+    done has the names of each module that has been met."""
+    pandas = sys.modules.get("pandas")
+    if _is_library(x):
+        return _Library(x)
+    if any(x is maker for maker in (np.array, np.asarray, np.c_, *((pandas.DataFrame, pandas.Series, pandas.concat) if pandas else ()))):
+        return _Maker(x)
+    if pandas and (x is pandas.isna or x is pandas.notna):
+        return lambda y: x(y) if not isinstance(y, tracing.Traced) else tracing.isna(y) if x is pandas.isna else ~tracing.isna(y)
+    if isinstance(x, functools.partial):
+        return functools.partial(_stand_in(x.func, done), *x.args, **x.keywords)
+    if isinstance(x, types.MethodType):
+        return types.MethodType(_stand_in(x.__func__, done), x.__self__)
+    if not isinstance(x, types.FunctionType) or str(x.__module__).partition(".")[0] in ("numpy", "pandas", "scipy", "sklearn", *sys.stdlib_module_names):
+        return x
+    if (key := id(x.__globals__)) not in done:
+        done[key] = {"__builtins__": vars(builtins) | {"__import__": lambda *args: _stand_in(__import__(*args), done)}}
+        done[key] |= {name: _stand_in(value, done) for name, value in list(x.__globals__.items()) if name != "__builtins__"}
+    cells = tuple(types.CellType(_Library(cell.cell_contents)) if _holds_library(cell) else cell for cell in x.__closure__ or ())
+    copy = types.FunctionType(x.__code__, done[key], x.__name__, x.__defaults__, cells)
+    copy.__kwdefaults__ = x.__kwdefaults__
+    return copy
+
+
+def columns_of(g: Graph, x: Matrix) -> list[Value]:
+    """Returns each feature with the type that a step sees."""
+
+    def seen(feature: Feature, dtype: Any) -> np.dtype[Any]:
+        if not isinstance(feature, Coded) and feature.source.dtype is object:
+            return np.dtype(object)
+        return np.dtype(dtype.type if dtype.kind in "fiub" else np.float64)
+
+    dtypes = list(x.sample.dtypes) if hasattr(x.sample, "iloc") else [x.sample.dtype] * len(x.features)
+    return [Value(g, feature, seen(feature, dtype)) for feature, dtype in zip(x.features, dtypes, strict=True)]
 
 
 def transform(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     # HistGradientBoosting passes its numbers through check_array.
-    if step.func is None or getattr(getattr(step.func, "func", None), "__name__", "") == "check_array":
+    is_check = str(getattr(getattr(step.func, "func", None), "__module__", "")).startswith("sklearn.") and step.func.func.__name__ == "check_array"
+    if step.validate:
+        demands.follow(g, x, functools.partial(importlib.import_module("sklearn.utils").check_array, accept_sparse=True))
+    if step.func is None or is_check:
         return x.features
-    dtypes = list(x.sample.dtypes) if hasattr(x.sample, "iloc") else [x.sample.dtype] * len(x.features)
-    row: Any = np.array([[_Value(g, f, np.float32 if dtype == np.float32 else np.float64) for f, dtype in zip(x.features, dtypes, strict=True)]], object)
+    row: Any = np.array([columns_of(g, x)], object)
     if hasattr(x.sample, "iloc") and not step.validate:
         row = type(x.sample)(row, columns=x.sample.columns)
-    name, reason = getattr(step.func, "__name__", step.func), "it gives a value that is no such function of the columns"
-    g.doubts.add(f"the function {name} may do more than arithmetic")
+    function: Callable[..., Any] = _stand_in(step.func, {})
     try:
-        values = np.asarray(step.func(row, **step.kw_args or {}), object).ravel()
-        if all(isinstance(value, _Value) for value in values):
-            return [value.feature for value in values]
-    except (TypeError, ValueError, AttributeError) as error:
-        reason = f"{error!s:.200}"
-    raise Unsupported(f"of the function {name}, prepare can follow only arithmetic, roots, exponentials and logarithms ({reason}): do that step before sending the request")
+        results = np.asarray(tracing.held(function(tracing.traced(row), **step.kw_args or {})), object).ravel()
+        if not all(isinstance(value, Value) for value in results):
+            raise Unknown("it gives a value that doesn't depend on the columns")
+    except (Unknown, TypeError, ValueError, AttributeError, LookupError) as error:
+        name = getattr(step.func, "__name__", step.func)
+        raise Unsupported(f"of the function {name}, prepare can't follow every step ({error!s:.200}): do that step before sending the request") from None
+    return [value.feature for value in results]

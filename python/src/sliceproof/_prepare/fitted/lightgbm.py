@@ -6,7 +6,7 @@ import numpy as np
 
 from ..graph import Array, Unsupported
 from . import forest, links
-from .features import Graph, Matrix, Scores
+from .features import Graph, Matrix, Number, Scores
 from .forest import Forest, Tree
 from .samples import categories_of
 
@@ -52,6 +52,11 @@ def _read(x: Array) -> Array:
     return np.where(np.abs(x) <= _ZERO, 0, x.astype(np.float64))
 
 
+def _read_integers(x: Array) -> Array:
+    """LightGBM rounds an array of integers to float32, though not a frame of them. That changes only the large ones."""
+    return np.where(np.abs(x) > 1 << 24, x.astype(np.float32), _read(x))
+
+
 def _tree(saved: dict[str, str], target: int, weight: float) -> Tree:
     """The leaves follow the splits."""
     if saved.get("is_linear") == "1":
@@ -89,7 +94,11 @@ def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
             raise Unsupported(f"it was trained on {len(stored)} categorical columns, and the samples have {len(places)}: give those columns the type category")
         for i, known in zip(places, stored, strict=True):
             features[i] = g.coded(features[i], known)
-    sums = forest.write(g, Forest(trees, np.zeros(width), _read, [0.0] * any(np.any(tree.skips) for tree in trees), above=-1), features)
+    kind = x.sample.dtype.kind if isinstance(x.sample, np.ndarray) else "f"
+    for feature in features:
+        if isinstance(feature, Number) and kind in "iu":
+            feature.source.rounds_integers = True
+    sums = forest.write(g, Forest(trees, np.zeros(width), _read_integers if kind in "iu" else _read, [0.0] * any(np.any(tree.skips) for tree in trees), above=-1), features)
     if method == "decision_function":
         return sums
     if method == "predict_proba" and link not in ("Sigmoid", "Softmax"):

@@ -10,11 +10,15 @@ def both_classes(g: Graph, second: Scores) -> Scores:
     return Scores(g.join([g.apply("Sub", 1, second.tensor), second.tensor]), 2, second.shares) if second.width == 1 else second
 
 
-def normalized(g: Graph, scores: Scores) -> Scores:
-    """Takes each class's probability against all others."""
+def normalized(g: Graph, scores: Scores, if_all_zero: float | None = None) -> Scores:
+    """Takes each class's probability against all others. if_all_zero is what each class gets if all of those are 0.
+
+    It is None where only float32's underflow makes them so. The result is then NaN, and marked."""
     if scores.width == 1:
         return both_classes(g, scores)
-    return Scores(g.apply("Div", scores.tensor, g.node("ReduceSum", scores.tensor, integers(1))), scores.width, scores.shares)
+    total = g.node("ReduceSum", scores.tensor, integers(1))
+    y = g.apply("Div", scores.tensor, total)
+    return Scores(y if if_all_zero is None else g.apply("Where", g.apply("Greater", total, 0), y, g.apply("Add", total, if_all_zero)), scores.width, scores.shares)
 
 
 def linked(g: Graph, sums: Scores, link: str, gain: float = 1) -> Scores:

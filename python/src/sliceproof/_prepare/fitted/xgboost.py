@@ -8,7 +8,7 @@ import numpy as np
 
 from ..graph import Array, Unsupported
 from . import forest, links
-from .features import Graph, Matrix, Number, Scores
+from .features import ROUNDING, Graph, Matrix, Number, Scores
 from .forest import Forest, Tree
 from .samples import categories_of, is_sparse
 
@@ -100,9 +100,12 @@ def read(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
             if isinstance(feature := features[i], Number):  # XGBoost 3.2 refuses an unseen value, or takes it for a neighbour in their order.
                 feature.source.knows_unseen = False
             features[i] = g.coded(feature, known)
+            if not stored[i] or not stored[i]["values"]:
+                g.notes.add("The model has no list of its categories, so they are numbered as the samples' types number them. Those must be the types of training.")
     gap = getattr(model, "missing", None)
-    gap_values = [0.0] * is_sparse(x.sample) + ([] if gap is None or np.isnan(gap) else [float(np.float32(gap))])
-    sums = forest.write(g, Forest(listed, base, forest.as_float32, gap_values), features)
+    gap_values = [] if gap is None or np.isnan(gap) else [float(np.float32(gap))]
+    sums = forest.write(g, Forest(listed, base, forest.as_float32, gap_values, is_sparse(x.sample)), features)
+    g.last_bits = ROUNDING
     if link == "Exp":  # XGBoost rounds the sum to float32 after each tree. Those errors add up as chance does.
         g.rounding = 3 * 2.0**-24 * float(np.abs(base).max() + 1) * (count / width) ** 0.5
     if method != "predict_proba":
