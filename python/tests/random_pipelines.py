@@ -15,7 +15,7 @@ import tempfile
 import time
 import warnings
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -264,7 +264,7 @@ class Outcome:
     seed: int
     verdict: str  # "right", "refused", "unlisted and refused" or "WRONG"
     detail: str = ""
-    marked: float = 0  # the share of the ordinary rows that are marked or refused, though the model takes them
+    withheld: dict[str, float] = field(default_factory=dict)  # about what share of each group is marked or refused, though the model takes it
     seconds: float = 0  # of prepare
 
 
@@ -319,8 +319,9 @@ def judge(seed: int) -> Outcome:
         for what, rows in groups:
             own = [next(results) for _ in range(len(rows))]
             scored = np.flatnonzero(["refusal" not in result and "saturated" not in result for result in own])
-            if what == "ordinary":
-                outcome.marked = sum(y is not None for y in own_answers(model, rows, np.setdiff1d(np.arange(len(rows)), scored)[:30])) / len(rows)
+            withheld = np.flatnonzero(["refusal" in result or any(not mark.get("unknown") for mark in result.get("saturated", ())) for result in own])
+            if len(withheld) and (share := np.mean([y is not None for y in own_answers(model, rows, withheld[:8])]) * len(withheld) / len(rows)):
+                outcome.withheld[what] = round(float(share), 2)
             # The reference allows more to XGBoost's exponential objectives, and to rows that are far from the samples in floats.
             allowed = 1e-3 if what == "odd" and one_answer.is_in_floats(path) else 5e-5 if "xgboost" in about and usual != 1 else 1e-5
             for i, expected in zip(scored, own_answers(model, rows, scored), strict=True):
@@ -337,6 +338,6 @@ if __name__ == "__main__":
     with concurrent.futures.ProcessPoolExecutor(processes) as pool:
         for each in pool.map(judge, range(first, first + count)):
             verdicts[each.verdict] += 1
-            print(f"{each.seed} {each.verdict} {each.seconds:.1f} s, {each.marked:.0%} marked: {each.detail}", flush=True)
+            print(f"{each.seed} {each.verdict} {each.seconds:.1f} s, withheld {each.withheld}: {each.detail}", flush=True)
     print(dict(verdicts))
     sys.exit(bool(verdicts["WRONG"]) or verdicts["refused"] > MAX_REFUSED * count)

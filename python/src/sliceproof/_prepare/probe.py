@@ -42,6 +42,7 @@ class Probe:
         self._smooth = [(np.nan_to_num(x.samples) % 1 != 0).any(0) if ends else None for x, ends in zip(p.inputs, self._ends, strict=True)]
         self._ranges = {i: _scale(expected[i]) for i in self._outputs}
         self._tried: list[tuple[Request, list[Array]]] = []
+        self._refused: list[Request] = []  # by the float model, or without a finite score
         self._tried += [([x.samples[row, ...] for x in p.inputs], [y[k : k + 1] for y in expected]) for k, row in enumerate(rows)]
         for _ in range(count // (2 * _HALVINGS)):
             self._try(self._with_other_bytes(self._mixed()))
@@ -64,7 +65,15 @@ class Probe:
             except Exception:  # noqa: BLE001 ONNX Runtime's errors have no other class in common. The card refuses such a request.
                 shares.append(0)
         suspects = np.flatnonzero(np.array(shares) > limit / 2)  # The two round differently.
-        return _worst(self._confirmed(p, path, suspects), limit)
+        return _worst(self._confirmed(p, path, suspects), limit) or self._scored_though_refused(path)
+
+    def _scored_though_refused(self, path: Path) -> Miss | None:
+        if not self._refused:
+            return None
+        p = self._p.on(self._refused)
+        results, _ = run_each(path, map(p.feeds, range(len(self._refused))), [p.outputs[0].name])
+        scored = (each for each in results if not (each.refusal or each.is_marked or each.has_unknown))
+        return next((Miss(p.outputs[0].name, np.inf, str(each.outputs[0].ravel()[0]), "no result") for each in scored), None)
 
     def worst_of(self, proved: Proved, expected: list[Array], limit: float) -> Miss | None:
         """Does the same for other samples, which have been run already."""
@@ -94,8 +103,9 @@ class Probe:
         try:
             outputs = self._run(self._p.on([request]), np.zeros(1, int))
         except (ValueError, Fail, InvalidArgument):
-            return None
-        if not all(np.isfinite(outputs[i]).all() for i in self._outputs):
+            outputs = []
+        if not outputs or not all(np.isfinite(outputs[i]).all() for i in self._outputs):
+            self._refused.append(request)
             return None
         self._tried.append((request, outputs))
         return outputs

@@ -21,11 +21,14 @@ def follow(g: Graph, x: Matrix, step: Callable[[Any], Any]) -> None:
     row = rows_of(x.sample, [0])
 
     def refuses(places: Sequence[int], value: float | None) -> bool:
+        if not places:
+            return False
         changed = with_columns(row.toarray() if is_sparse(row) else row, {i: [value] for i in places})
         try:
-            return bool(places) and step(type(row)(changed) if is_sparse(row) else changed) is None
+            step(type(row)(changed) if is_sparse(row) else changed)
         except Exception:  # noqa: BLE001 Each library refuses with errors of its own.
             return True
+        return False
 
     are_categories = categories_of(row)
     texts = {i: f for i, f in enumerate(x.features) if isinstance(f, Number) and f.source.dtype is object}
