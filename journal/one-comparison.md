@@ -35,7 +35,7 @@ Rows far from the samples need 100 times the tolerance in floats: a year of 0 is
 | **A stand-in for the whole frame, with a list of operations** | Chosen. The real frame inside it only moves elements about |
 
 `pd.DataFrame`, `pd.concat` and `np.asarray` never ask their arguments what to do, and the stand-in raises if they get it. So the function runs with other objects under the names `pd` and `np`. That only lets more be followed.
-We ran 67 common idioms on 0.3.0 and on the new code. Nine that 0.3.0 took were refused at first, such as `eval` and `np.append`, and are now taken.
+We ran 66 common idioms on 0.3.0 and on the new code. Nine that 0.3.0 took were refused at first, such as `eval` and `np.append`, and are now taken.
 
 ## Jumps, and what a step refuses
 
@@ -44,7 +44,3 @@ We ran 67 common idioms on 0.3.0 and on the new code. Nine that 0.3.0 took were 
 After a step that `skl2onnx` exports, or a logarithm in float32, nothing can be moved back. The trees are then proved on each feature's least and greatest value, and a result is marked unless both reach the same leaves. At first the two sums were compared, and two trees' changes cancelled.
 
 `demands.py` asks each step whether it takes a gap, an infinity, a huge or a negative value. A table of what each class refuses would have been wrong for sparse matrices, and for the next release.
-
-## Results
-
-RESULTS

@@ -319,7 +319,7 @@ def judge(seed: int) -> Outcome:
         for what, rows in groups:
             own = [next(results) for _ in range(len(rows))]
             scored = np.flatnonzero(["refusal" not in result and "saturated" not in result for result in own])
-            withheld = np.flatnonzero(["refusal" in result or any(not mark.get("unknown") for mark in result.get("saturated", ())) for result in own])
+            withheld = np.flatnonzero(["refusal" in result or any(what == "ordinary" or not mark.get("unknown") for mark in result.get("saturated", ())) for result in own])
             if len(withheld) and (share := np.mean([y is not None for y in own_answers(model, rows, withheld[:8])]) * len(withheld) / len(rows)):
                 outcome.withheld[what] = round(float(share), 2)
             # The reference allows more to XGBoost's exponential objectives, and to rows that are far from the samples in floats.

@@ -161,7 +161,12 @@ def _gaussian_bayes(g: Graph, model: Any, x: Matrix, method: str) -> Scores:
     logits = []
     for means, spreads, prior in zip(model.theta_.astype(np.float64), np.sqrt(model.var_.astype(np.float64)), model.class_prior_, strict=True):
         logits.append(g.product(list(map(squared, x.features, means, spreads)), np.full((len(means), 1), -0.5), np.log(prior) - np.log(spreads).sum()))
-    return links.probabilities(g, Scores(g.join(logits), len(logits)))
+    # Far from all classes, as in a column that never varied, float32 loses the difference between two of them.
+    best = g.node("ReduceMax", joined := g.join(logits), np.array([1]))
+    error = g.apply("Mul", best, -g.last_bits)
+    rivals = g.node("ReduceSum", g.cast(g.apply("Greater", g.apply("Sub", joined, best), g.apply("Sub", np.log(g.tolerance), g.apply("Mul", error, 8))), np.float32), np.array([1]))
+    g.marks.append(g.node("And", g.apply("Greater", error, g.tolerance), g.apply("Greater", rivals, 1)))
+    return links.probabilities(g, Scores(joined, len(logits)))
 
 
 def _perceptron(g: Graph, model: Any, x: Matrix, method: str) -> Scores:

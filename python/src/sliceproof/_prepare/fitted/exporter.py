@@ -28,13 +28,15 @@ def _inlined(g: Graph, step: Any, features: str, width: int, options: dict[str, 
     return [value.name for value in graph.output]
 
 
-def transform(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
+def transform(g: Graph, step: Any, x: Matrix, sample: Any, is_exact: bool = False) -> list[Feature]:
     width, behind = sample.shape[1], frozenset().union(*map(g.reasons_behind, x.features))
     if len(behind) > 1:
         g.refuse_reasons(f"prepare can't follow single columns through its {type(step).__name__}: give all of that step's columns one reason")
     features = g.dense(x.features)
     y = g.reshape(g.cast(_inlined(g, step, features, len(x.features), None)[-1], np.float32), [width])
     g.behind[y] = behind
+    if is_exact:
+        return g.computed(y, width, np.float32)
     # A scaled column that is near 0 has the rounding of its usual values.
     rows = np.asarray(x.sample.toarray() if is_sparse(x.sample) else x.sample, np.float64)
     terms = g.apply("Max", g.apply("Abs", features), np.nan_to_num(np.abs(rows)).mean(0))

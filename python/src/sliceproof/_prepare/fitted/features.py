@@ -47,6 +47,7 @@ class Source:
     tells_gaps: bool = False  # whether some step treats None unlike NaN
     rounds_integers: bool = False  # whether the model rounds the column to float32 only while its whole matrix is of integers
     root: "Source | None" = None  # for a computed tensor, the column of doubles that it alone depends on, if the card computes it
+    is_rounded: bool = False  # whether a proof in floats computes in float32 what the model computes in doubles
     error: str = ""  # for a computed tensor, one of its shape that says how far each value may be from the model's own
     knows_unseen: bool = True  # whether the model's own answer to an unseen category means anything
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
@@ -405,7 +406,9 @@ class Graph(Writer):
         for node, source, keys, places in self._texts:
             gaps = {text: places[-3 if gap is None else -2] for text, gap in source.gap_texts().items()}
             gaps |= {GAP_TEXT: len(places)} if source.has_two_gaps else {}
-            tensors = _lookup(np.array([*keys, *gaps], object), np.append(places[: len(keys)], list(gaps.values())), places[-1])
+            # The card may keep only this lookup, and would then take the other steps' categories for unknown.
+            listed = dict.fromkeys(source.keys, places[-1]) | dict(zip(keys, places, strict=False)) | gaps
+            tensors = _lookup(np.array(list(listed), object), np.array(list(listed.values())), places[-1])
             node.attribute.extend(helper.make_attribute(*each) for each in tensors.items())
 
     def coded(self, feature: Feature, categories: Sequence[Any], unseen: float = np.nan) -> Coded:

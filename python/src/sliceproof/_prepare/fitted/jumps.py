@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from ..graph import Array
-from .features import Coded, Feature, Function, Graph, Number, Source
+from .features import ROUNDING, Coded, Feature, Function, Graph, Number, Source
 
 
 def least_above(function: Function, limits: Any, source: Source) -> Array:
@@ -77,9 +77,15 @@ def reaches(g: Graph, x: str, start: float, dtype: Any) -> str:
 
 
 def _mark_near(g: Graph, source: Source, jumps: Array) -> None:
-    """Marks a result if the rounding of a step that skl2onnx has exported could decide a jump."""
-    if source.error and source.dtype is np.float32 and not g.trees_only and len(jumps := jumps[np.isfinite(jumps)]):
-        x, error = (g.pick(tensor, [source.index], source.width) for tensor in (source.tensor, source.error))
+    """Marks a result in floats if the rounding of a computed source could decide a jump."""
+    if g.trees_only or source.dtype is not np.float32:
+        return
+    x, jumps = g.pick(source.tensor, [source.index], source.width), jumps[np.isfinite(jumps)]
+    error: Any = g.pick(source.error, [source.index], source.width) if source.error else None
+    if source.is_rounded and not error:  # A value that lies on a round jump, such as 0.5, is exact.
+        jumps = jumps[np.abs(jumps - np.round(jumps * 16) / 16) > ROUNDING * np.maximum(np.abs(jumps), 1)]
+        error = ROUNDING * np.abs(jumps)
+    if error is not None and len(jumps):
         g.marks.append(g.apply("Less", g.apply("Abs", g.apply("Sub", x, jumps)), error))
 
 
@@ -111,4 +117,6 @@ def binned(g: Graph, feature: Feature, edges: Array) -> Coded:
     _mark_near(g, source, starts[changes])
     passed = [g.cast(reaches(g, x, start, source.dtype), np.float32) for start in starts[changes]]
     gap = g.node("Mul", g.cast(g.node("IsNaN", x), np.float32), np.array(len(changes) + 1, np.float32))
-    return Coded(g.chosen(g.cast(g.node("Sum", gap, *passed), np.int64), len(changes) + 2), bins[[0, *changes, -1, -1]])
+    code, count = g.cast(g.node("Sum", gap, *passed), np.int64), len(changes) + 2
+    # In floats the table takes the code into the proof. The card would show each split's bins, and take the others for unknown categories.
+    return Coded(g.chosen(code, count) if g.trees_only else g.node("Gather", np.arange(count), code), bins[[0, *changes, -1, -1]])

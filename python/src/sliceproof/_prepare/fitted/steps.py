@@ -14,6 +14,7 @@ from . import demands, exporter, functions, jumps, libraries, values
 from .features import Coded, Feature, Function, Graph, Matrix, Number, Source, Step, cases_of, gaps_of, is_gap, precision_of
 from .samples import is_sparse, rows_of, unseen, with_columns
 
+_ROUNDED_ALIKE = {"Fill", "Swap", "Single", "Add", "Sub", "Mul", "Div", "Max", "Min"}
 #: The parameters of the steps whose arithmetic is written out here. A later release may add one that changes it.
 _PARAMETERS = {
     "StandardScaler": "with_mean with_std",
@@ -191,7 +192,7 @@ def _of_one_column(step: Any, i: int) -> Any:
     return alone
 
 
-def _scaler_steps(g: Graph, step: Any, i: int) -> list[Step] | None:
+def _scaler_steps(step: Any, i: int, rounds_alike: bool) -> list[Step] | None:
     def each(*pairs: tuple[str, Any]) -> list[Step]:
         return [(op, (float(np.broadcast_to(given, step.n_features_in_)[i]),)) for op, given in pairs if given is not None]
 
@@ -201,13 +202,13 @@ def _scaler_steps(g: Graph, step: Any, i: int) -> list[Step] | None:
         case "RobustScaler":
             return each(("Sub", step.center_), ("Div", step.scale_))
         case "MinMaxScaler":
-            # In float32 a column that is far from 0 must be centred first. Before trees the roundings must be the model's own.
-            line = [("Mul", step.scale_), ("Add", step.min_)] if g.trees_only else [("Sub", -step.min_ / step.scale_), ("Mul", step.scale_)]
+            # Where float32 stands in for doubles, a column that is far from 0 must be centred first.
+            line = [("Mul", step.scale_), ("Add", step.min_)] if rounds_alike else [("Sub", -step.min_ / step.scale_), ("Mul", step.scale_)]
             return each(*line, *zip(("Max", "Min"), step.feature_range * step.clip, strict=False))
         case "MaxAbsScaler":
             return each(("Div", step.scale_), *zip(("Max", "Min"), (-1, 1) * getattr(step, "clip", False), strict=False))
         case "PowerTransformer" if step.method == "yeo-johnson":
-            return each(("YeoJohnson", step.lambdas_)) + (_scaler_steps(g, step._scaler, i) or [] if step.standardize else [])
+            return each(("YeoJohnson", step.lambdas_)) + (_scaler_steps(step._scaler, i, rounds_alike) or [] if step.standardize else [])
     return None
 
 
@@ -216,7 +217,8 @@ def _scaler(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     from scipy import sparse
     from sklearn import config_context
 
-    if not g.trees_only and _scaler_steps(g, step, 0) is None:
+    rounds_alike = g.trees_only or precision_of(sample) is np.float32  # whether the file computes in the model's own precision
+    if not g.trees_only and _scaler_steps(step, 0, rounds_alike) is None:
         return exporter.transform(g, step, x, sample)
 
     def function(alone: Any) -> Function:
@@ -231,7 +233,7 @@ def _scaler(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
 
         return apply
 
-    features = [f.through(function(_of_one_column(step, i)), _scaler_steps(g, step, i), precision_of(sample)) for i, f in enumerate(x.features)]
+    features = [f.through(function(_of_one_column(step, i)), _scaler_steps(step, i, rounds_alike), precision_of(sample)) for i, f in enumerate(x.features)]
     for feature in features:
         if g.trees_only and hasattr(step, "_scaler") and isinstance(feature, Number):  # A PowerTransformer's own scaler refuses a power that overflows.
             demands.limit_size(g, feature)
@@ -258,7 +260,9 @@ def _bins(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
 def _products(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     """Before trees, the card multiplies columns exactly as the model does. It may not show another step's constants."""
     if not g.trees_only or not all(isinstance(f, Number) and f.is_as_given for f in x.features):
-        return exporter.transform(g, step, x, sample)
+        # A model in float32 rounds its scalers and its products as the proof does.
+        are_singles = all(isinstance(f, Number) and f.source.dtype is np.float32 and f.source.column and {op for op, _ in f.steps or ()} <= _ROUNDED_ALIKE for f in x.features)
+        return exporter.transform(g, step, x, sample, is_exact=are_singles and precision_of(sample) is np.float32 and step.powers_.sum(1).max() <= 2)
     columns = [values.converted(column, precision_of(sample)) for column in functions.columns_of(g, x)]
     factors = ([columns[i] for i in np.repeat(np.arange(len(powers)), powers)[::-1]] or [values.apply(np.power, columns[0], 0)] for powers in step.powers_)
     return [functools.reduce(functools.partial(values.apply, np.multiply), each).feature for each in factors]

@@ -1,5 +1,6 @@
 """One value that a user's function computes, and the operations on such values that prepare knows. Each follows NumPy's rules of types."""
 
+import collections
 import functools
 import numbers
 from collections.abc import Callable, Mapping, Sequence
@@ -83,7 +84,8 @@ def _precision(dtype: Any, operands: Sequence[Any]) -> Any:
 
 def _computed(x: str, dtype: Any, operands: Sequence[Any]) -> Value:
     precision = _precision(dtype, operands)
-    return Value(_graph(operands), Number(Source(x, 0, 1, precision, root=_column(operands) if precision is np.float64 else None)), np.dtype(dtype))
+    source = Source(x, 0, 1, precision, root=_column(operands) if precision is np.float64 else None, is_rounded=precision is np.float32 and dtype == np.float64)
+    return Value(_graph(operands), Number(source), np.dtype(dtype))
 
 
 def _flag(x: str, *operands: Any) -> Value:
@@ -94,6 +96,9 @@ def _flag(x: str, *operands: Any) -> Value:
 def _looked_up(g: Graph, feature: Any, keys: Sequence[Any], answer: Callable[[Any], Any]) -> str:
     """Returns a tensor of a number for each string. Only the keys and the gaps have answers of their own."""
     known = feature.with_swapped([key for key in keys if isinstance(key, str)])
+    # The card marks a string that it doesn't list. One that the samples repeat is a category, and no text to keep secret.
+    counts = collections.Counter(text for text in feature.source.given if isinstance(text, str)) if keys else {}
+    known = list(dict.fromkeys([*known, *(text for text, count in counts.items() if count > 1)]))
     table = np.array([*map(answer, cases_of(feature, known)), answer(object())], np.float32)
     feature.source.compare_gaps(table[-3], table[-2])
     return g.looked_up(g.code(feature.source, known), table[:, None])
