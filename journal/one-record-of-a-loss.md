@@ -51,7 +51,7 @@ The go-on gave up the whole job, with the pieces that still had copies. The comm
 
 ## What is left
 
-[A later page](gone-is-one-state.md) cures the first, the second and the fourth of these.
+[A later page](gone-is-one-state.md) cures the second and the fourth of these, and [a paged search](bugs/fixed/KNO25-giving-up-timed-out-on-a-large-index.md) the first.
 
 - A segment with no stub costs a pass over each store's index, within one call of a minute. So past some hundred million IDs the command would time out, if every store has lost a file that is not yet cold.
 - Such a segment's counts are gone. They stay in the usage until an index is rebuilt.

@@ -23,6 +23,9 @@ import (
 // ErrGivenUp comes with the error of a read, if the operator has given up the segment.
 var ErrGivenUp = errors.New("the operator has recorded that it is lost")
 
+// ErrSearching comes with the error of a Burier's call whose time ran out while the storage was making progress. The next call goes on from there.
+var ErrSearching = errors.New("the stores are still searching their indexes")
+
 // A Loss is some consecutive segments that have been given up.
 type Loss struct {
 	First, Last uint64

@@ -5,6 +5,7 @@ package vault
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -62,13 +63,17 @@ type Losses struct {
 	Jobs, Busy []store.JobStatus
 }
 
-// stepTime bounds one page of a search, and each step of giving up.
+// stepTime bounds one page of a search, and each step of giving up, unless the storage is making progress.
 const stepTime = 2 * time.Minute
 
 func step[T any](ctx context.Context, calls func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTime)
-	defer cancel()
-	return calls(ctx)
+	for {
+		soon, cancel := context.WithTimeout(ctx, stepTime)
+		answer, err := calls(soon)
+		if cancel(); !errors.Is(err, store.ErrSearching) || ctx.Err() != nil {
+			return answer, err
+		}
+	}
 }
 
 // FindLosses searches the open jobs, and the segments from one on. below must be the vault's own store. progress counts the segments.

@@ -37,6 +37,8 @@ type Salvage struct {
 	Remains store.Remains
 	// Complete says that the Remains have all of the segment's IDs and filed jobs. HasIDs says that they have at least the IDs.
 	Complete, HasIDs bool
+	// Pending says that the store is still searching its index, and must be asked again.
+	Pending bool
 	// AskedState says that the store votes, and has looked for the IDs in its state too.
 	AskedState bool
 }
@@ -117,6 +119,11 @@ func (c *Client) LostSegments(ctx context.Context, first, last uint64) (lost []s
 // salvage returns the most that any store has.
 func (c *Client) salvage(ctx context.Context, h store.Heading) (Salvage, error) {
 	all, err := askEach(ctx, c, SalvageCall, h)
+	for err == nil && slices.ContainsFunc(all, func(s Salvage) bool { return s.Pending }) {
+		if all, err = askEach(ctx, c, SalvageCall, h); err != nil && ctx.Err() != nil {
+			return Salvage{}, fmt.Errorf("%w: %w", store.ErrUnavailable, store.ErrSearching)
+		}
+	}
 	var usage []store.Usage
 	for _, s := range all {
 		if len(s.Remains.Usage) > 0 {

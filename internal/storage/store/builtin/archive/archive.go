@@ -47,7 +47,8 @@ type Archive struct {
 
 	pieces sync.Map // the hashes of those that it has
 
-	scrubbed scrubCursor
+	scrubbed  scrubCursor
+	gathering gathering
 	// These copy the headings of the segments that enter the index, and of those that the scrub reads.
 	newHeadings, oldHeadings headingCopier
 

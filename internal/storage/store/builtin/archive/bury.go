@@ -4,13 +4,9 @@ package archive
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 )
@@ -64,7 +60,7 @@ func (a *Archive) lacksPack(ctx context.Context, s *Stub) bool {
 }
 
 // Salvage looks everywhere that a segment's hash leads: among the staged, those set aside, and the other packs of its hundred. If it finds no copy,
-// it returns what the archive knows of the segment. Unless the segment has a stub, that takes a pass over the whole index.
+// it returns what the archive knows of the segment. Unless the segment has a stub, that takes a pass over the whole index, and may take several calls.
 func (a *Archive) Salvage(ctx context.Context, h store.Heading) (s builtin.Salvage, _ error) {
 	held, err := a.Get(h.Head())
 	if err != nil && !errors.Is(err, ErrMissing) {
@@ -87,8 +83,9 @@ func (a *Archive) Salvage(ctx context.Context, h store.Heading) (s builtin.Salva
 	if indexed, _ := a.Find(h.Number); indexed != h.Head() {
 		return s, nil
 	}
-	s.Complete = true
-	return s, a.withIndex(func(x *index) error { return x.gather(&s.Remains) })
+	s.Complete, err = a.gather(&s.Remains)
+	s.Pending = !s.Complete
+	return s, err
 }
 
 func (a *Archive) isInAnyPack(ctx context.Context, segment Item) (bool, error) {
@@ -109,32 +106,8 @@ func (a *Archive) isInAnyPack(ctx context.Context, segment Item) (bool, error) {
 	return false, noVerdict(err)
 }
 
-// gather adds the IDs and the jobs that the index has from a segment.
-func (x *index) gather(r *store.Remains) error {
-	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: []byte("r"), UpperBound: []byte("s")})
-	if err != nil {
-		return err
-	}
-	for it.First(); it.Valid() && err == nil; it.Next() {
-		var e entry
-		if err = codec.Unmarshal(it.Value(), &e); uint64(e) == r.Heading.Number {
-			length, width := binary.Uvarint(it.Key()[1:])
-			name := it.Key()[1+width:]
-			r.Keys = append(r.Keys, store.Key{Tenant: string(name[:length]), ID: string(name[length:])})
-		}
-	}
-	if err := errors.Join(err, it.Close()); err != nil {
-		return err
-	}
-	return x.eachJob([]byte("j"), []byte("k"), func(f filedJob) bool {
-		if f.Segment == r.Heading.Number {
-			r.Filed = append(r.Filed, f.Record)
-		}
-		return true
-	})
-}
-
 // Bury gives a segment a stub, unless the archive has a sound file or stub of it.
 func (a *Archive) Bury(r store.Remains) error {
+	a.gathering.forget(r.Heading.Head())
 	return a.PutStubs([]Stub{lostStub(r.Heading, entriesLeft(r, a.Keyring().Disposal))})
 }

@@ -24,7 +24,7 @@ func (s *server) lacking(ctx context.Context, q builtin.HeadingsQuery) ([]store.
 // salvage falls back on the state, which has the IDs of the latest segments. A store whose index stops at the segment may be unable to vote.
 func (s *server) salvage(ctx context.Context, h store.Heading) (builtin.Salvage, error) {
 	found, err := s.archive.Salvage(ctx, h)
-	if found.HasIDs = found.Complete; err != nil || found.HasCopy || found.Complete || s.member.Voter() == nil {
+	if found.HasIDs = found.Complete; err != nil || found.HasCopy || found.Complete || found.Pending || s.member.Voter() == nil {
 		return found, err
 	}
 	return query(ctx, s, func(view *state.View) (_ builtin.Salvage, err error) {
