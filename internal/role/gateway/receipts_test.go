@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
@@ -299,4 +300,25 @@ func TestATenantLearnsWhichOfItsIDsAreSpent(t *testing.T) {
 	g.call(alice, "POST /v1/known", ids).is(200, `{"ids":["failed","open"]}`)
 	g.call(bob, "POST /v1/known", ids).is(200, `{"ids":[]}`)
 	g.call(alice, "POST /v1/known", `{"ids": ["a/b"]}`).is(400)
+}
+
+func TestAnUnsoundBatchHidesNoOtherOfItsSegment(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	var stack body.Draft
+	for _, id := range []string{"a", "b"} {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(202)
+		r := &store.Request{Header: h.status(id).Header}
+		entry := receipt.Entry{Tenant: alice, ID: id, InputCommitment: r.Header.InputCommitment, Output: []byte{8, 125}}
+		b := &receipt.Batch{Rows: 16, Place: somePlace, PaddingOutput: []byte{0, 0}, Entries: []receipt.Entry{entry}}
+		stack.Members = append(stack.Members, body.Member{Card: card, Batch: b, Requests: []*store.Request{r}})
+	}
+	for _, m := range stack.Members {
+		m.Batch.Proof = h.seal(card, stack.Members[1].Batch)
+	}
+	h.decide(stack)
+	d := g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["a", "b"]}`).decisions()
+	if len(d.Outcomes) != 1 || d.Outcomes[0].ID != "b" || strings.Join(d.Withheld, " ") != "a" {
+		t.Errorf("the answer is %+v", d)
+	}
 }

@@ -157,17 +157,13 @@ type answer struct {
 
 // gather adds statuses, all of one segment, or as many as the tenant can be charged for.
 func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses []store.Status) error {
-	var b *results.Result
-	var err error
-	first := len(a.outcomes)
+	first, refused := len(a.outcomes), results.Refusals{}
 	for _, status := range statuses {
 		ctx := results.FoundIn(ctx, status.Segment)
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		paid := 0 // before it is made
 		if status.Failure == "" {
-			if !errors.Is(err, results.ErrUnsound) && !errors.Is(err, store.ErrGivenUp) { // which no cache remembers
-				b, err = h.Results.Result(ctx, status)
-			}
+			b, err := h.Results.ResultAmong(ctx, status, refused)
 			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) || errors.Is(err, store.ErrGivenUp) {
 				a.withheld, a.why = append(a.withheld, d.ID), err
 				continue

@@ -52,30 +52,56 @@ func (r *Result) HeadBytes(withCard bool) int {
 // little for a whole segment, and takes the scheduler, the stores and their disks
 // out of what the first promise rests on.
 func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, error) {
+	return r.ResultAmong(ctx, status, nil)
+}
+
+// Refusals are the failures that one call has met, and that no cache remembers. Each concerns a segment, a version in it, or one batch.
+type Refusals map[batchName]error
+
+// wholeSegment and wholeVersion are in the place of a batch's index.
+const wholeSegment, wholeVersion = -1, -2
+
+func (f Refusals) note(name batchName, err error) error {
+	if f != nil && (errors.Is(err, ErrUnsound) || errors.Is(err, store.ErrGivenUp)) {
+		f[name] = err
+	}
+	return err
+}
+
+// ResultAmong is Result for a call that wants many, and that goes on past those which are withheld. refused may be nil.
+func (r *Reader) ResultAmong(ctx context.Context, status store.Status, refused Refusals) (*Result, error) {
 	h := status.Header
+	segment, version := batchName{segment: status.Segment, index: wholeSegment}, batchName{status.Segment, wholeVersion, h.Model}
+	if err := cmp.Or(refused[segment], refused[version]); err != nil {
+		return nil, err
+	}
 	if isPlaceOnly(status) { // the segment may have come back, and the caller then asks again
 		_, err := r.segment(ctx, h.Key.Tenant, status.Segment)
-		return nil, cmp.Or(err, fmt.Errorf("segment %d: %w", status.Segment, ErrMisplaced))
+		return nil, refused.note(segment, cmp.Or(err, fmt.Errorf("segment %d: %w", status.Segment, ErrMisplaced)))
 	}
 	card, err := r.Catalog.Card(ctx, h.Model)
 	if errors.Is(err, catalog.ErrForged) {
-		return nil, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err)
+		return nil, refused.note(version, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err))
 	}
 	if err != nil {
 		return nil, err
 	}
 	s, err := r.segment(ctx, h.Key.Tenant, status.Segment)
 	if err != nil {
-		return nil, err
+		return nil, refused.note(segment, err)
 	}
 	row, err := s.Find(h.Key)
 	if errors.Is(err, store.ErrExpired) {
 		return nil, err
 	}
 	if row != nil && row.Failure == "" && row.Header == h {
+		batch := batchName{s.Number, row.Batch, h.Model}
+		if err := refused[batch]; err != nil {
+			return nil, err
+		}
 		b, err := r.verified(ctx, s, row, card)
 		if err != nil {
-			return nil, err
+			return nil, refused.note(batch, err)
 		}
 		if row, _ := b.Find(h.Key); row != nil && row.Header == h && row.In(b.tree) {
 			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
