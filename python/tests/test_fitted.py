@@ -112,6 +112,12 @@ class FittedTest(FittedCase):
         self.prepare(model)
         np.testing.assert_allclose(sliceproof.run(self.out, dict(f.plain(f.TEST).items()))["probabilities"], model.predict_proba(f.TEST), atol=1e-5)
 
+    def test_a_fitted_model_takes_bound_columns_and_is_stamped(self) -> None:
+        for model, form in f.fit(f.lgb()), f.fit(f.encoded(f.logistic()), f.TWO, f.plain):
+            self.prepare(model, form(f.TEST).assign(note="a"), bound=["note"])
+            self.assertEqual([port["name"] for port in sliceproof._models._ports(self.out, None) if port.get("bound")], ["note"])
+            self.assertEqual({entry.key: entry.value for entry in onnx.load(self.out).metadata_props}["sliceproof.rules"], "0.3.1")
+
     def test_an_onnx_file_takes_bound_columns(self) -> None:
         rows = pd.DataFrame(np.float32(f.full(f.TRAIN[:400]))).add_prefix("c")
         for model, bits in (f.forest(), None), (f.scaled(f.logistic()), None), (f.scaled(f.logistic()), 16):

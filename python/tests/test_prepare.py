@@ -1217,6 +1217,7 @@ class EitherTest(PrepareTest):
                 for m in (before, after)
             ]
             self.assertEqual(*ports)
+            self.assertIn(("sliceproof.rules", "0.3.1"), [(entry.key, entry.value) for entry in after.metadata_props])
             salts |= {entry.value for entry in after.metadata_props if entry.key == "sliceproof.salt"}
         self.assertEqual([len(salt) for salt in salts], [64, 64])
 

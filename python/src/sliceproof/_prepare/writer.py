@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import secrets
 import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -47,6 +48,11 @@ def session_with(model: onnx.ModelProto, more: Sequence[str] = ()) -> Any:
         raise Unsupported(f"ONNX Runtime can't load it: {str(error).strip():.300}") from None
     finally:
         del model.graph.output[len(outputs) :]
+
+
+def stamp() -> dict[str, str]:
+    """Returns the metadata of every prepared file: a new salt, and the release whose rules it was held to. model publish warns of a file without the latter."""
+    return {"sliceproof.salt": secrets.token_hex(32), "sliceproof.rules": "0.3.1"}
 
 
 def integers(*values: int) -> Array:

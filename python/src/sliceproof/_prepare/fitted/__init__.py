@@ -8,9 +8,9 @@ import functools
 import itertools
 import os
 import re
-import secrets
 import tempfile
 import warnings
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +27,7 @@ from ..comparison import Kind, OfSize, Trials, compare
 from ..graph import Array, Unsupported
 from ..preparation import Preparation
 from ..report import Report
+from ..writer import stamp
 from . import estimators, libraries, reasons
 from .features import GAP_TEXT, UNNAMED, Graph, Matrix, NeedsFloats, Number, Source
 from .samples import FAR, column_of, made_rows, rows_of, sources_of, table_of
@@ -91,9 +92,9 @@ def _gap(source: Source, value: Any) -> Any:
 
 
 def _arrays(reading: _Reading, table: Any) -> dict[str, Array]:
-    """Returns the file's inputs for some rows."""
+    """Returns the inputs that the model reads, for some rows."""
     dtypes = {value.name: helper.tensor_dtype_to_np_dtype(value.type.tensor_type.elem_type) for value in reading.file.graph.input}
-    columns: dict[str, list[Array]] = {name: [] for name in dtypes}
+    columns: dict[str, list[Array]] = defaultdict(list)
     for i, source in enumerate(reading.sources):
         if source.tensor in dtypes:
             column = np.asarray(column_of(table, i))
@@ -166,7 +167,7 @@ def prepare(
 
         say("writing the file")
         file, values = (file, 1) if g.trees_only else _in_floats(file, inputs_of(table))
-        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | reasons.metadata(g) | {"sliceproof.salt": secrets.token_hex(32)})
+        helper.set_model_props(file, {entry.key: entry.value for entry in file.metadata_props} | reasons.metadata(g) | stamp())
         onnx.save(file, draft)
         exported.make_exact(draft)
         say(f"comparing the file with the model's own {method}")
