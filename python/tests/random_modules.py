@@ -141,6 +141,7 @@ def draw(seed: int) -> Drawn:
     sort, c, category, has_rule = ["row", "row", "lines", "lines", "note"][seed % 5], pick([0.1, 0.7, 20.0, 65.0]), pick(CATEGORIES), random.random() < 0.25
     name, rule, late = pick(STEPS if random.random() < 0.75 else OTHER_STEPS), pick(RULES) if has_rule and sort != "row" else "", int(random.integers(3, LONGEST))
     pool, family = pick(HEADS if sort == "note" else POOLS), pick(FAMILIES)
+    pool = "a mean" if rule and pool == "a masked mean" else pool  # A rule may cut the tokens, and not their mask.
 
     def step(x: Any) -> Any:
         return (STEPS | OTHER_STEPS)[name](x, c)
