@@ -18,6 +18,7 @@ from random_modules import CATEGORIES, OTHER_STEPS, RULES, STEPS, Net
 from sliceproof._prepare.writer import session
 
 LINES = {"amounts": [np.float32(np.arange(2 * n).reshape(n, 2) % 5) for n in (4, 2, 6, 3)]}
+TINY = transformers.BertConfig(vocab_size=9, hidden_size=8, num_hidden_layers=1, num_attention_heads=2, intermediate_size=8, initializer_range=0.5)
 
 
 class Pooled(torch.nn.Module):
@@ -174,12 +175,23 @@ class Exports(unittest.TestCase):
                 unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
 
     def test_a_mask_that_hides_every_token_has_the_modules_answer_in_floats(self) -> None:
-        config = transformers.BertConfig(vocab_size=9, hidden_size=8, num_hidden_layers=1, num_attention_heads=2, intermediate_size=8, initializer_range=0.5)
-        module = transformers.BertForSequenceClassification(config).eval()
+        module = transformers.BertForSequenceClassification(TINY).eval()
         samples = [{"input_ids": self.random.integers(0, 9, 4), "attention_mask": np.int64([1, 1, 1, 0])} for _ in range(5)]
         drawn = self.drawn(module, samples, [samples[0] | {"attention_mask": np.zeros(4, np.int64)}])
         drawn.answer = lambda request: module(*map(torch.tensor, request.values())).logits.detach().numpy()
         self.check(drawn, 0)
+
+    def test_it_is_marked_in_a_model_that_quantizing_keeps_in_floats(self) -> None:
+        class Rounded(torch.nn.Module):
+            def __init__(self) -> None:
+                super().__init__()
+                self.text = transformers.BertModel(TINY)
+
+            def forward(self, input_ids: Any, attention_mask: Any) -> Any:
+                return (self.text(input_ids, attention_mask).last_hidden_state * 4).round().sum(1)
+
+        samples = [{"input_ids": self.random.integers(0, 9, 4), "attention_mask": np.int64(np.arange(4) <= i % 4)} for i in range(200)]
+        self.check(self.drawn(Rounded(), samples, [samples[0] | {"attention_mask": np.zeros(4, np.int64)}], bits="auto"), 1)
 
     def test_all_samples_decide_an_inputs_type(self) -> None:
         samples = [{"amounts": np.array([[4, 1]]), "kind": np.array([1])}, {"amounts": np.array([[9.5, 20], [1, 2]]), "kind": np.array([3, 0])}]

@@ -30,7 +30,7 @@ def limits(plain: Plain) -> list[Tensor]:
 def doubts(plain: Plain) -> tuple[list[Tensor], list[Tensor]]:
     """Returns the guards of what two engines may compute differently, and the values of the request in which a -0 would matter."""
     tensors = g.ancestors(plain.results)
-    guards: list[Tensor] = []
+    guards = list(plain.attending)
     uses, signs = _Uses(tensors, plain.results), zeros.Signs(g.ancestors(filter(None, map(zeros.divisor, tensors))))
     signed: set[Tensor] = set()
 

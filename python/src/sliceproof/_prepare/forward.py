@@ -10,7 +10,7 @@ import onnx
 
 from . import comparison, doubles, ladder, made
 from .comparison import Kind, Model, OfSize, Trials
-from .convert import SPREAD_NAN, requirements
+from .convert import ATTENDS, SPREAD_NAN, requirements
 from .graph import EXACT, Array, Unsupported
 from .preparation import Request
 from .sweep import ADVICE
@@ -49,11 +49,11 @@ def refusal(forward: Model, request: Request) -> str | None:
     return None
 
 
-def _as_prepared(model: onnx.ModelProto, unmarked: Sequence[str], samples: Sequence[Request]) -> Model:
+def _as_prepared(model: onnx.ModelProto, samples: Sequence[Request]) -> Model:
     """Runs the export. It refuses the made requests that the new file will mark, whatever ONNX Runtime makes of them."""
-    names, required = [value.name for value in model.graph.output], requirements(model)
+    names, required, attending = [value.name for value in model.graph.output], requirements(model), requirements(model, ATTENDS)
     watched = [node.input[0] for node in model.graph.node if node.op_type in SPREAD_NAN | {"ArgMax", "ArgMin", "TopK"}]
-    file, given = session_with(model, [*required, *unmarked, *watched]), set(map(id, samples))
+    file, given = session_with(model, [*required, *attending, *watched]), set(map(id, samples))
 
     def run(request: Request) -> list[Array]:
         values = dict(zip((value.name for value in file.get_outputs()), file.run(None, dict(request)), strict=True))
@@ -61,7 +61,7 @@ def _as_prepared(model: onnx.ModelProto, unmarked: Sequence[str], samples: Seque
             raise ValueError(required[name])
         outputs = [values[name] for name in names]
         has_no_number = any(np.isnan(values[name]).any() for name in watched) or not all(np.isfinite(y).all() for y in outputs)
-        if id(request) not in given and (has_no_number or not all(values[name].all() for name in unmarked)):
+        if id(request) not in given and (has_no_number or not all(values[name].all() for name in attending)):
             raise ValueError("its result is marked")
         return outputs
 
@@ -95,12 +95,10 @@ def _of_lengths(forward: Model, samples: Sequence[Request], lengths: Lengths, co
     return groups
 
 
-def compare(
-    model: onnx.ModelProto, unmarked: Sequence[str], forward: Model, samples: Sequence[Request], count: int, tolerance: float | None, lengths: Lengths | None
-) -> str:
-    """Returns a note for the report. The new file will mark a result unless the values in unmarked are true. count is how many requests it is cheap to try."""
+def compare(model: onnx.ModelProto, forward: Model, samples: Sequence[Request], count: int, tolerance: float | None, lengths: Lengths | None) -> str:
+    """Returns a note for the report. count is how many requests it is cheap to make."""
     constants = [c for c in made.constants_of(model) if abs(c) < EXACT]  # A greater one stands for an infinity, and would overflow.
-    file, shaken = _as_prepared(model, unmarked, samples), doubles.shaken(model)
+    file, shaken = _as_prepared(model, samples), doubles.shaken(model)
     if lengths:
         sizes = {tuple(np.size(y) for y in forward(each)) for each in samples[:_LEAST_TRIED] if refusal(forward, each) is None}
         if len(sizes) > 1:

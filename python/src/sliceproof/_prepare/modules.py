@@ -23,7 +23,7 @@ from .._objects import Table, as_table
 from .._ragged import ragged
 from . import forward, ladder
 from .columns import Columns
-from .convert import REQUIRES
+from .convert import ATTENDS, REQUIRES
 from .graph import Array, Unsupported
 from .preparation import Request
 
@@ -170,12 +170,8 @@ def _simplify(model: Any) -> None:
         each(model)
 
 
-def _traced(
-    module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path
-) -> tuple[onnx.ModelProto, list[str], Any]:
-    """Returns the export, its values that are true unless the new file will mark a result by itself, and PyTorch's own program.
-
-    The export's metadata lists what else the module requires of a request."""
+def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path) -> tuple[onnx.ModelProto, Any]:
+    """Returns the export, and PyTorch's own program. The export's metadata lists what the module requires of a request."""
     torch, tracing = sys.modules["torch"], importlib.import_module(".tracing", __package__)
     traces = []
 
@@ -206,8 +202,9 @@ def _traced(
     conditions = [value.name for value in model.graph.output[len(outputs) :]]
     faults = {name: fault for name, (_, fault) in zip(conditions, traces[-1].required, strict=False)}
     model.metadata_props.add(key=REQUIRES, value=json.dumps(faults))
+    model.metadata_props.add(key=ATTENDS, value=json.dumps(dict.fromkeys(conditions[len(faults) :], "a query sees no key")))
     del model.graph.output[len(outputs) :]
-    return model, conditions[len(faults) :], program.exported_program
+    return model, program.exported_program
 
 
 def export(
@@ -239,9 +236,9 @@ def export(
             requests = [ladder.at_length(each, axes, min(ladder.length_of(each, axes), max_length)) for each in requests]
         example = ladder.at_length(requests[0], axes, max(_LEAST_TRACED, ladder.length_of(requests[0], axes))) if axes else requests[0]
         first = named(example)
-        model, unmarked, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
+        model, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
         untraced = importlib.import_module(".tracing", __package__).untraced(program, max_length) if max_length else []
-        note = forward.compare(model, unmarked, answer, requests, work, tolerance, forward.Lengths(axes, max_length, untraced) if max_length else None)
+        note = forward.compare(model, answer, requests, work, tolerance, forward.Lengths(axes, max_length, untraced) if max_length else None)
     if list(first) == ["prediction"]:
         _name_probabilities(model, first["prediction"])
     return Export(model, samples, columns, note)
