@@ -12,9 +12,9 @@ from .preparation import Request
 
 _MAX_SMALL = 16  # values of a constant that a request may be compared with. A larger one is weights
 _MAX_CONSTANTS = 64
-_FEWEST, _VALUES = 18, 1 << 19  # requests, and the values that they may compute, however few the samples are
+_FEWEST, _VALUES = 18, 1 << 18  # requests, and the values that they may compute, however few the samples are
 _HUGE = 1e9  # From here on, a constant is a mask or stands for infinity.
-_LIKELY, _ODD = 1000, 300  # requests. The samples count among the likely ones
+_LIKELY, _ODD = 1000, 150  # requests. The samples count among the likely ones
 
 
 def affordable(samples: int, values: int) -> int:

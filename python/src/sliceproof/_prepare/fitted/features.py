@@ -97,7 +97,8 @@ class Number:
             rises &= _keeps_order(op, values) and not (is_partial and op in ("Fill", "Missing"))
             is_partial = is_partial and op not in ("Fill", "Missing") or op in ("Log", "Sqrt") or op == "Pow" and values[0] % 1 != 0
         if steps and precision is np.float32:
-            steps = [each for op, values in steps for each in ((op, tuple(np.array(values, np.float32).tolist())), ("Single", ()))]
+            # As in NumPy, Python's own numbers are rounded first, and NumPy's doubles are not.
+            steps = [each for op, values in steps for each in ((op, tuple(c if isinstance(c, np.float64) else float(np.float32(c)) for c in values)), ("Single", ()))]
         both = None if steps is None or self.steps is None else (*self.steps, *steps)
         whole = Number(self.source, lambda x: function(self.function(x)), both, is_partial, self.head, lambda x: function(self.tail(x)))
         return whole if rises else replace(whole, head=whole, tail=lambda x: x)

@@ -13,8 +13,8 @@ from .features import Graph, Matrix, Scores, precision_of
 _ROUNDING = 2.0**-21  # a few of float32's last places
 
 
-def _mean_of_nearest(g: Graph, x: Matrix, points: Array, count: int, answers: Array, expands_square: bool = False) -> Scores:
-    """expands_square says that the model itself computes a distance from the squares of both ends, in float32."""
+def _mean_of_nearest(g: Graph, x: Matrix, points: Array, count: int, answers: Array, is_single: bool = False) -> Scores:
+    """is_single says that the model itself computes its distances in float32."""
     middle = np.median(points, 0).astype(np.float32)
     row = g.dense([f.through(partial(np.add, -centre), [("Sub", (centre,))]) for f, centre in zip(x.features, middle.tolist(), strict=True)])
     offsets = g.apply("Sub", g.reshape(row, [1, len(middle)]), points.astype(np.float64) - middle)
@@ -22,8 +22,9 @@ def _mean_of_nearest(g: Graph, x: Matrix, points: Array, count: int, answers: Ar
     least = g.node("TopK", squares, integers(count + 1), largest=0)
     g.nodes[-1].output.append(places := least + "/places")
     last, following = (g.pick(least, [k], count + 1) for k in (count - 1, count))
-    size = g.node("ReduceL2", g.apply("Add", row, middle) if expands_square else row, integers(1))
-    error = g.apply("Add", following, g.apply("Mul", size, size if expands_square else g.apply("Sqrt", following)))
+    own = g.apply("Add", following, g.apply("Mul", g.node("ReduceL2", row, integers(1)), g.apply("Sqrt", following)))
+    # scikit-learn computes a distance from the squares of both ends, which are not centred.
+    error = g.apply("Add", own, g.apply("Mul", g.node("ReduceSumSquare", g.apply("Add", row, middle), integers(1)), 1 if is_single else 2.0**-29))
     g.marks.append(g.node("Not", g.node("Greater", g.apply("Sub", following, last), g.apply("Mul", error, _ROUNDING))))
     chosen = g.node("Gather", answers.astype(np.float32), g.pick(places, range(count), count + 1))
     return Scores(g.node("ReduceMean", chosen, integers(1), keepdims=0), answers.shape[1])

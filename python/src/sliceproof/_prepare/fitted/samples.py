@@ -125,7 +125,7 @@ def unseen(source: Source, keys: Sequence[Any]) -> Any:
 
 def _near(source: Source) -> Array:
     """Lists the values on both sides of each split, as doubles and as float32."""
-    edges = np.concatenate(source.edges)
+    edges = np.unique(np.concatenate(source.edges))
     sides = [np.nextafter(edges.astype(dtype), dtype(end)) for dtype in {source.dtype, np.float32} for end in (-np.inf, np.inf)]
     values = np.concatenate([edges, edges, *sides, [0]]).astype(source.dtype)
     # The neighbours of 0 only show how a function underflows.

@@ -14,7 +14,6 @@ from . import demands, exporter, functions, jumps, libraries, values
 from .features import Coded, Feature, Function, Graph, Matrix, Number, Source, Step, cases_of, gaps_of, is_gap, precision_of
 from .samples import is_sparse, rows_of, unseen, with_columns
 
-_ROUNDED_ALIKE = {"Fill", "Swap", "Single", "Add", "Sub", "Mul", "Div", "Max", "Min"}
 #: The parameters of the steps whose arithmetic is written out here. A later release may add one that changes it.
 _PARAMETERS = {
     "StandardScaler": "with_mean with_std",
@@ -194,7 +193,8 @@ def _of_one_column(step: Any, i: int) -> Any:
 
 def _scaler_steps(step: Any, i: int, rounds_alike: bool) -> list[Step] | None:
     def each(*pairs: tuple[str, Any]) -> list[Step]:
-        return [(op, (float(np.broadcast_to(given, step.n_features_in_)[i]),)) for op, given in pairs if given is not None]
+        number = float if kind_of(step) == "StandardScaler" else np.float64  # Only that one rounds its constants to the columns' type.
+        return [(op, (number(np.broadcast_to(given, step.n_features_in_)[i]),)) for op, given in pairs if given is not None]
 
     match kind_of(step):
         case "StandardScaler":
@@ -257,11 +257,16 @@ def _bins(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     return features
 
 
+def _is_rounded_alike(step: Step) -> bool:
+    op, constants = step
+    return op in ("Fill", "Swap", "Single", "Add", "Sub", "Mul", "Div", "Max", "Min") and np.array_equal(constants, np.array(constants, np.float32), equal_nan=True)
+
+
 def _products(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     """Before trees, the card multiplies columns exactly as the model does. It may not show another step's constants."""
     if not g.trees_only or not all(isinstance(f, Number) and f.is_as_given for f in x.features):
         # A model in float32 rounds its scalers and its products as the proof does.
-        are_singles = all(isinstance(f, Number) and f.source.dtype is np.float32 and f.source.column and {op for op, _ in f.steps or ()} <= _ROUNDED_ALIKE for f in x.features)
+        are_singles = all(isinstance(f, Number) and f.source.dtype is np.float32 and f.source.column and all(map(_is_rounded_alike, f.steps or ())) for f in x.features)
         return exporter.transform(g, step, x, sample, is_exact=are_singles and precision_of(sample) is np.float32 and step.powers_.sum(1).max() <= 2)
     columns = [values.converted(column, precision_of(sample)) for column in functions.columns_of(g, x)]
     factors = ([columns[i] for i in np.repeat(np.arange(len(powers)), powers)[::-1]] or [values.apply(np.power, columns[0], 0)] for powers in step.powers_)
