@@ -33,3 +33,20 @@ Our first comparison on made rows refused every model of Hugging Face's that has
 
 `random_lengths.py` draws ONNX files: models of lines in floats, and transformers with features. `random_modules.py` draws modules of rows, lines and notes. Each is prepared on 2 to 40 samples, and then gets 24 to 69 odder requests.
 `make check-unseen` runs both. They draw from lists of steps that we wrote, so they show nothing of a step that is in no list.
+
+| | Models | With an unmarked difference | Listed kinds refused | Other kinds refused | Later requests marked or refused |
+|---|---|---|---|---|---|
+| ONNX files, seeds 1,000 to 3,999 | 3,000 | 0 | 15 of 2,402 | 499 of 598 | 11% |
+| Modules, seeds 0 to 999, 1,000 to 1,599 and 2,000 to 2,599 | 2,200 | 0 | 1 of 1,413 | 447 of 787 | 23% |
+| ONNX files by 0.3.0's Python, seeds 3,000 to 3,399 | 400 | 49, and 12 crashed | 83 of 329 | 55 of 71 | 5% |
+| Modules by 0.3.0's Python, seeds 0 to 149 | 150 | 92, and 8 crashed | 3 of 101 | 19 of 49 | |
+
+A difference counts from 0.1% of the spread in floats, and from 10% in norm-scaled rows. The later requests are odd on purpose, and the model itself refuses many.
+The modules' first 150 seeds were used while the fixes were written. One module failed on its own samples, and is no longer drawn. The runs were made in six parts, between the last few fixes.
+Nearly all the listed refusals are of one head, three layers deep, whose error is about the tolerance. 0.3.0 refused most of those too.
+
+The generator missed a sigmoid of the difference of two amounts, a crowd of one code, and an empty mask in a model that is kept in floats. Reading and an independent test found those.
+
+## What it costs
+
+With `max_length=512` on a busy machine, MiniLM took 25 s for 0.3.0's 21 s, and SST-2's DistilBERT 33 s for 40 s. Their errors and their rows' costs are unchanged. The generator's models took 4 to 5% longer in all, and the worst small one 2.7 times as long.
