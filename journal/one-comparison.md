@@ -44,3 +44,27 @@ We ran 66 common idioms on 0.3.0 and on the new code. Nine that 0.3.0 took were 
 After a step that `skl2onnx` exports, or a logarithm in float32, nothing can be moved back. The trees are then proved on each feature's least and greatest value, and a result is marked unless both reach the same leaves. At first the two sums were compared, and two trees' changes cancelled.
 
 `demands.py` asks each step whether it takes a gap, an infinity, a huge or a negative value. A table of what each class refuses would have been wrong for sparse matrices, and for the next release.
+
+## Results
+
+`random_pipelines.py` prepares each pipeline on 2 to 100 samples, and holds it to `predict` on some 350 later rows.
+
+| | Pipelines | Right | With an unmarked difference | Refused, though listed | Unlisted and refused |
+|---|---|---|---|---|---|
+| 0.3.0's package, seeds from 0 | 300 | 155 | 26 | 110 | 9 |
+| New, seeds from 10,000, which no earlier run had | 3,500 | 3,298 | 0 | 14 | 188 |
+
+- The 26 show MOD3, MOD9, MOD10 and MOD18. Most of the 110 have functions that 0.3.0 didn't list, and five came of a fault of the program that ran them. The tests of the other bugs are written by hand. Each of the 155 is still taken and right.
+- Some 3,500 earlier pipelines guided the work. They found a logarithm in float32 before XGBoost, an imputer of `None` that refuses NaN, bins on a computed column, and CatBoost's regressor taken for a classifier.
+- The long run came before three small changes: `RobustScaler`'s rounding in float32, wider marks for neighbours on a column of dates, and fewer made rows. Its refusals led to the first two. It was not repeated.
+- 52 of the 3,298 mark or refuse some ordinary rows that the model takes, and 25 over a tenth of them. Those that we looked at have neighbours that tie, or XGBoost's thresholds on products of whole numbers.
+- Of the 14, three have a scaled row of imputed means, whose length is only rounding, before a `Normalizer` or PCA. Two have `abs` after a `QuantileTransformer`.
+
+**Time.** Processor time of `prepare` over 0.3.0's, in single runs on a busy machine:
+
+| | Median | Over twice |
+|---|---|---|
+| 138 fitted models | 0.98 | One, at 2.2 times 0.2 s |
+| 38 exported files, on 2 and on 200 samples | 1.25 | Five of the 76, at up to 3.3 times 0.1 s, and 2.4 times 0.5 s |
+
+**A row's cost** rose by over a tenth for 6 of the 138, and most, by 59%, for a logistic regression after a function.
