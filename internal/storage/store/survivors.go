@@ -2,7 +2,8 @@ package store
 
 // An expired segment no longer says whose lines it decided, and a job's name is free once all of its lines have expired. So a go-on
 // from an older ledger could not tell a job that has outlasted an expiry from a later one of its name. The blobs therefore get a
-// copy of such jobs' records before any segment is thinned.
+// copy of such jobs' records before any segment is thinned. Nor does the segment say which lone requests it decided, so the copy
+// names the old ones that are still open.
 
 import (
 	"slices"
@@ -13,15 +14,47 @@ import (
 type Survivors struct {
 	Head Head
 	Jobs []JobStatus // without their pieces
+	// Requests are the lone requests of that age that were open, with the times of their acceptance in nanoseconds.
+	Requests map[Key]int64 `cbor:",omitempty"`
 }
 
 // Offer adds one of a ledger's jobs, if it is a survivor.
 func (s *Survivors) Offer(j JobStatus, expired Position, d Disposal) {
-	const slack = 10 * time.Minute // since a job may be accepted between a segment's time and its commit
-	if !j.Lost && PositionAt(j.Accepted.Add(-slack), 0).Time <= expired.Time && !slices.Contains(d.Erased, j.Key.Tenant) {
+	if !j.Lost && survives(j.Key, j.Accepted, expired, d) {
 		j.Pieces = nil
 		s.Jobs = append(s.Jobs, j)
 	}
+}
+
+// OfferRequest adds one of a ledger's open requests, if it is a survivor.
+func (s *Survivors) OfferRequest(r Request, expired Position, d Disposal) {
+	if !survives(r.Header.Key, r.Accepted, expired, d) {
+		return
+	}
+	if s.Requests == nil {
+		s.Requests = map[Key]int64{}
+	}
+	s.Requests[r.Header.Key] = r.Accepted.UnixNano()
+}
+
+func survives(key Key, accepted time.Time, expired Position, d Disposal) bool {
+	const slack = 10 * time.Minute // since work may be accepted between a segment's time and its commit
+	return PositionAt(accepted.Add(-slack), 0).Time <= expired.Time && !slices.Contains(d.Erased, key.Tenant)
+}
+
+// IsEmpty reports whether there is no survivor.
+func (s Survivors) IsEmpty() bool { return len(s.Jobs)+len(s.Requests) == 0 }
+
+// Split parts some open requests into the survivors, which no segment up to Head has decided, and the others.
+func (s Survivors) Split(open []Request) (spared, others []Request) {
+	for _, r := range open {
+		if accepted, listed := s.Requests[r.Header.Key]; listed && accepted == r.Accepted.UnixNano() {
+			spared = append(spared, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return spared, others
 }
 
 // Cover reports whether they say what some segment did to a job.

@@ -5,8 +5,11 @@ package external
 // database that has lost one is noticed, even if no process that saw it is left.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const changeFolder = "changes/"
@@ -18,12 +21,28 @@ func (s state) changeName() string {
 
 // markChanges makes sure that the changes which a durable transaction saw are marked.
 func (s *ledger) markChanges(ctx context.Context, seen state) error {
-	s.noted.write()
-	name := seen.changeName()
-	if seen.Changes == 0 || name <= s.seen.knowledge().change {
+	if s.isMarked(seen) {
+		s.noted.write()
 		return nil
 	}
-	if err := s.putUnlessGoneOn(ctx, name, nil); err != nil {
+	return s.markBeside(ctx, seen, nil, func() error { return nil })
+}
+
+func (s *ledger) isMarked(seen state) bool {
+	return seen.Changes == 0 || seen.changeName() <= s.seen.knowledge().change
+}
+
+// markBeside is markChanges, and has the copies of some work written meanwhile. So the copies add no round trip.
+func (s *ledger) markBeside(ctx context.Context, seen state, work []copiedWork, writeCopies func() error) error {
+	s.noted.write()
+	name := seen.changeName()
+	var copying errgroup.Group
+	copying.Go(writeCopies)
+	var err error
+	if !s.isMarked(seen) {
+		err = s.putUnlessGoneOn(ctx, name, nil)
+	}
+	if err := cmp.Or(err, copying.Wait()); err != nil {
 		return err
 	}
 	// If the database went back while the marker was on its way, another gateway may have compared the two too early.
@@ -31,6 +50,9 @@ func (s *ledger) markChanges(ctx context.Context, seen state) error {
 		return err
 	}
 	s.seen.learn(func(k *knowledge) { k.change = max(k.change, name) })
+	for _, w := range work {
+		s.copied.Add(w, struct{}{})
+	}
 	return nil
 }
 

@@ -127,24 +127,17 @@ func (r *Reader) addFiles(ctx context.Context, c *store.Contents) error {
 	return nil
 }
 
-// readContents returns all but the files. The snapshot is durable once the same server has made a later commit.
+// readContents returns all but the files.
 func (s *ledger) readContents(ctx context.Context) (*store.Contents, error) {
 	c := &store.Contents{Cluster: s.cluster, Term: 1, FilesAreListed: true}
-	var later state
 	var tokens []store.Tokens
 	var rings []store.Keyring
 	// Otherwise rewriteKeyring could leave the backup with no keyring.
-	seen, err := s.snapshotPinning(ctx, []string{"keyring"}, readValue(&c.Index, `SELECT counter FROM state`),
+	seen, err := s.durableSnapshot(ctx, []string{"keyring"}, readValue(&c.Index, `SELECT counter FROM state`),
 		readRecords(&c.Open, `SELECT record FROM open_requests ORDER BY sequence`), readChanges(&c.Changes), readUnfiledJobs(&c.Jobs),
 		readCatalog(&c.Catalog), readTokens(&tokens), readCached(&c.Cached), readKeyring(&rings))
 	if err != nil {
 		return nil, err
-	}
-	if err := s.look(ctx, func(t *txn) { later = t.state }); err != nil {
-		return nil, err
-	}
-	if later.Server != seen.Server || later.Incarnation != seen.Incarnation {
-		return nil, errors.New("the database has failed over or gone on meanwhile")
 	}
 	c.Incarnation, c.Promises, c.Head, c.Time = seen.Incarnation, uint64(seen.Changes), seen.Head, seen.Time
 	c.Format, c.Expired, c.Keyring = seen.Format, seen.Expired, only(rings)

@@ -47,7 +47,7 @@ func Open(config *cluster.Config) (*Store, error) {
 // Near reports whether the database's primary is in this process's region. It needs Maintain.
 func (s *Store) Near() bool { return s.distance.Near() }
 
-// Maintain does what each built-in store does for itself, until ctx ends: it deletes the pieces that no job needs, retired weights and the bytes that have no key, and counts
+// Maintain does what each built-in store does for itself, until ctx ends: it deletes the pieces and copies that no open work needs, retired weights and the bytes that have no key, and counts
 // the segments that the tallies lack. Any number of processes may run it at once.
 func (s *Store) Maintain(ctx context.Context) {
 	var counting sync.WaitGroup
@@ -58,5 +58,6 @@ func (s *Store) Maintain(ctx context.Context) {
 	counting.Go(func() { s.keepThin(ctx) })
 	counting.Go(func() { s.sweepWeights(ctx) })
 	counting.Go(func() { s.copyRestrictions(ctx) })
+	counting.Go(func() { s.keepSweepingCopies(ctx) })
 	s.sweepPieces(ctx)
 }

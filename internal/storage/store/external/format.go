@@ -63,11 +63,16 @@ func (s *ledger) checkFormat(f store.Format) error {
 	return f.Check()
 }
 
-// RaiseFormat also fences the bucket, and makes the changes of the tables that had to wait for it.
+// RaiseFormat also fences the bucket, copies the open work there, and makes the changes of the tables that had to wait for it.
 func (s *ledger) RaiseFormat(ctx context.Context, to store.Format) (now store.Format, _ error) {
 	if to == store.Unnumbered {
 		err := s.look(ctx, func(t *txn) { now = t.Format })
 		return now, err
+	}
+	if to == store.CurrentFormat {
+		if err := s.copyAllOpen(ctx); err != nil {
+			return now, err
+		}
 	}
 	err := s.transact(ctx, func(t *txn) { now = max(t.Format, to); t.setFormat(now) })
 	if err == nil {

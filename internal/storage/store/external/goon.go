@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,14 +25,16 @@ type Resumption struct {
 	GivenUp uint64
 	// Rivals counts the unmarked segments that follow the head, if there are several. Nothing says whether one was committed.
 	Rivals int
+	// DamagedCopies counts the copies of open work that could not be read. Their work is lost, unless it has another copy or an outcome.
+	DamagedCopies int
 }
 
 // GoOn is GoOnAbove, for a caller that knows of no incarnation but the database's and the bucket's.
 func (s *outcomes) GoOn(ctx context.Context) (Resumption, error) { return s.GoOnAbove(ctx, 0) }
 
 // GoOnAbove begins a new incarnation on a database that was restored, or is empty. It indexes the segments that
-// the bucket has and the database lacks, so no outcome that was shown is lost while the bucket has it. All else
-// that the database lost stays lost: open requests, switches and changes to tokens.
+// the bucket has and the database lacks, so no outcome that was shown is lost while the bucket has it. It opens
+// the work that has copies there. Switches and new tokens that the database lost stay lost.
 //
 // The new counter exceeds the given one. That must be at least any that is in use, since a database, a bucket or a gateway
 // is known to have been left behind only by its lower counter.
@@ -97,7 +100,7 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 	}
 	done.Head, done.GivenUp = r.now.Head, r.now.Had-min(r.now.Had, r.now.Head.Number)
 	err = r.finish(ctx, above)
-	done.Begun = r.now.Incarnation
+	done.Begun, done.DamagedCopies = r.now.Incarnation, r.damagedCopies
 	return done, err
 }
 
@@ -221,11 +224,22 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 	return r.backTo(ctx, store.Head{Number: segment.Number - 1, Hash: segment.Parent})
 }
 
-// catchUp indexes the segments after the database's head. It returns how many rivals it stopped at, if any.
+// catchUp indexes the segments after the database's head, and opens the work that it lacks. It returns how many rivals it stopped at, if any.
 func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
+	copies, err := r.unknownCopies(ctx)
+	if err != nil {
+		return 0, err
+	}
 	for {
+		if copies, err = r.reopenUpTo(ctx, r.now.Head.Number, copies); err != nil {
+			return 0, err
+		}
 		heads, err := r.successors(ctx)
-		if err != nil || len(heads) != 1 {
+		if err != nil {
+			return 0, err
+		}
+		if len(heads) != 1 {
+			_, err := r.reopenUpTo(ctx, math.MaxUint64, copies) // whose heads the bucket has lost
 			return len(heads), err
 		}
 		segment, err := parsed(r.bucket.ReadSegment(ctx, heads[0]))

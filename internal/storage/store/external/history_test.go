@@ -152,7 +152,7 @@ func TestGoOnKeepsEveryOutcome(t *testing.T) {
 		t.Errorf("a gateway of the old incarnation got %v", err)
 	}
 	s = open(t, config)
-	for id, want := range map[int]store.State{1: store.Decided, 2: store.Decided, 3: store.Open, 4: store.Decided, 5: store.Absent} {
+	for id, want := range map[int]store.State{1: store.Decided, 2: store.Decided, 3: store.Open, 4: store.Decided, 5: store.Open} {
 		if got := stateOf(t, s, id); got != want {
 			t.Errorf("request %d is in state %d", id, got)
 		}

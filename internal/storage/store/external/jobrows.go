@@ -127,6 +127,11 @@ func (l *lineJobs) begunIn(segment *store.Segment) (begun []store.JobStatus) {
 	return begun
 }
 
+// cancelledIn returns the cancelled jobs that have lines in a segment.
+func (l *lineJobs) cancelledIn(segment *store.Segment) []store.Key {
+	return slices.DeleteFunc(store.JobKeys(segment.Outcomes), func(key store.Key) bool { return l.known[key] == nil || !l.known[key].Cancelled })
+}
+
 // readJobNews reads what has changed since the state's Jobs had some value.
 func readJobNews(into *store.JobNews, since uint64) []read {
 	const changed = `open AND (SELECT (record->>'Jobs')::bigint FROM state) > $1`

@@ -139,7 +139,7 @@ func (s *jobCalls) withJob(
 	if err != nil || status == nil {
 		return nil, cmp.Or(err, error(store.ErrNotFound))
 	}
-	if err := s.markAll(ctx, seen); err != nil {
+	if err := s.confirmJob(ctx, seen, status); err != nil {
 		return nil, err
 	}
 	return status, nil

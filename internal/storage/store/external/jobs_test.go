@@ -64,6 +64,7 @@ func TestGoOnGivesUpTheJobsThatItCannotFinish(t *testing.T) {
 		t.Errorf("without a piece, fsck finds %v", f.Problems)
 	}
 	goBack()
+	lose(t, config, copies)
 	check(goOn(t, config))
 	noSegment := halfDone(t, open(t, config), "no-segment", v)
 	lose(t, config, marker(4), segment(4))

@@ -46,7 +46,7 @@ func TestABucketThatLacksABodyLacksItsSegment(t *testing.T) {
 		t.Error("it went on without a segment that is marked")
 	}
 	lose(t, config, marker(4))
-	if check(goOn(t, config)); stateOf(t, open(t, config), 3) != store.Decided || stateOf(t, open(t, config), 4) != store.Absent {
+	if check(goOn(t, config)); stateOf(t, open(t, config), 3) != store.Decided || stateOf(t, open(t, config), 4) != store.Open {
 		t.Error("it did not go on from the last whole segment")
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -34,6 +36,7 @@ type ledger struct {
 	pace     pace
 	hurry    store.Hurry
 	tokens   *cache.Cache[string, store.Tokens] // by their version, if they are many
+	copied   *lru.Cache[copiedWork, struct{}]   // by this process; see copies.go
 	moves    *rate.Limiter                      // from a server that fails at once, since each takes new logins
 
 	commits, objects *monitor
@@ -42,6 +45,9 @@ type ledger struct {
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
 	s := &ledger{cluster: config.Cluster, data: config.Data, operator: config.Role == cluster.Admin, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
+	if s.copied, err = lru.New[copiedWork, struct{}](rememberedCopies); err != nil {
+		return nil, err
+	}
 	if s.bucket, err = blobs.Open(config, s.rememberHead); err != nil {
 		return nil, err
 	}
@@ -126,12 +132,28 @@ func (s *ledger) commit(ctx context.Context, seen postgres.Seen, f func(*txn) er
 
 // snapshot makes the reads from one snapshot that may not be durable, and returns its state.
 func (s *ledger) snapshot(ctx context.Context, reads ...read) (state, error) {
-	return s.snapshotPinning(ctx, nil, reads...)
+	return s.snapshotBy(reads, func(queue func(*pgx.Batch)) error { return s.db.Snapshot(ctx, queue) })
 }
 
-// snapshotPinning is snapshot, and keeps some tables from being truncated meanwhile.
-func (s *ledger) snapshotPinning(ctx context.Context, tables []string, reads ...read) (now state, _ error) {
-	switch err := s.db.Snapshot(ctx, all(append(reads, readValue(&now, `SELECT record FROM state`))), tables...); {
+// durableSnapshot is snapshot for reads that an answer or a write to the bucket will rest on. It keeps some tables from being truncated meanwhile.
+func (s *ledger) durableSnapshot(ctx context.Context, pinned []string, reads ...read) (state, error) {
+	if err := s.look(ctx, onlyRead); err != nil { // which finds the primary, and waits for it
+		return state{}, err
+	}
+	seen, err := s.snapshotBy(reads, func(queue func(*pgx.Batch)) error { return s.db.DurableSnapshot(ctx, queue, pinned...) })
+	if err != nil {
+		return seen, err
+	}
+	var later state
+	err = s.look(ctx, func(t *txn) { later = t.state }) // which notices a database that has come back old
+	if err == nil && later.Incarnation != seen.Incarnation {
+		err = errors.New("the database has gone on meanwhile")
+	}
+	return seen, err
+}
+
+func (s *ledger) snapshotBy(reads []read, take func(queue func(*pgx.Batch)) error) (now state, _ error) {
+	switch err := take(all(append(reads, readValue(&now, `SELECT record FROM state`)))); {
 	case err != nil:
 		return now, err
 	case now.Cluster != s.cluster:

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/coalesce"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
@@ -19,7 +18,7 @@ const loading = "a restore has not finished: run it again"
 var (
 	errUsed = fmt.Errorf("the database %w. A restore undoes nothing there: restore into a new cluster", store.ErrNewer)
 	errLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
-		"bring the database back, or add --accept-loss to keep the bucket's results and give up the rest")
+		"bring the database back, or add --accept-loss to keep the bucket's results and open work, and give up the rest")
 )
 
 // A Loader is a store.Target. It gives up nothing that the database or the bucket has, whatever loss is accepted, so it needs
@@ -148,14 +147,14 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		backup := fmt.Sprintf("%s %v %d %d %x", c.Cluster, c.Incarnation, c.Term, c.Index, c.Head.Hash)
 		resumes := t.Old == loading && t.Loading == backup
-		if held.Head = t.Head; resumes { // the earlier Load may have taken later lives from the bucket
-			held.Catalog.Lives = nil
+		if held.Head = t.Head; resumes { // the earlier Load may have taken later lives and open work from the bucket
+			held.Catalog.Lives, held.Open, held.Jobs = nil, nil, nil
 		}
 		if !fitsKeyring(c, only(keyrings)) || !fitsKeyring(c, copied.Keyring) {
 			return errUsed
 		}
 		if t.Old == loading && acceptLoss && bucketGoesOn && t.Head.Number > c.Head.Number { // an earlier Load had begun to catch up
-			held.Head, held.Jobs = c.Head, nil
+			held.Head, held.Open, held.Jobs = c.Head, nil, nil
 		}
 		switch includes, err := c.Includes(ctx, from, &held); {
 		case err != nil:
@@ -207,8 +206,9 @@ func readHeaders(into *[]store.Request) read {
 	return func(b batch) {
 		*into = nil
 		var tenant, id, header []byte
-		each(b, `SELECT tenant, id, header FROM open_requests`, nil, []any{&tenant, &id, &header}, func() error {
-			var r store.Request
+		var accepted int64
+		each(b, `SELECT tenant, id, header, accepted FROM open_requests`, nil, []any{&tenant, &id, &header, &accepted}, func() error {
+			r := store.Request{Accepted: time.Unix(0, accepted)}
 			_, err := store.CutGeneration(header, &r.Header)
 			r.Header.Key = store.Key{Tenant: string(tenant), ID: string(id)}
 			*into = append(*into, r)
@@ -255,7 +255,7 @@ func (r *repair) loadSegment(ctx context.Context, from store.Blobs, number uint6
 		return fmt.Errorf("segment %d: %w", number, err)
 	}
 	data, _ = r.ring.Disposal.Thin(data)
-	if err := cmp.Or(r.bucket.WriteSegment(ctx, head, data), r.bucket.WriteJobs(ctx, head, segment.Period, begun)); err != nil {
+	if err := cmp.Or(r.bucket.WriteSegment(ctx, head, data), r.bucket.WriteJobs(ctx, head, segment.Period, begun, nil)); err != nil {
 		return err
 	}
 	return r.extend(ctx, segment, head)
@@ -331,16 +331,7 @@ func (r *repair) loadOpen(ctx context.Context, c *store.Contents) error {
 	}
 	earlier := r.now.Sequence
 	for requests := range slices.Chunk(c.Open, coalesce.MaxGroup) {
-		err := r.step(ctx, func(t *txn) error {
-			var fresh []submission
-			for _, request := range requests {
-				t.Queue(dropRequest, []byte(request.Header.Key.Tenant), []byte(request.Header.Key.ID))
-				fresh = append(fresh, submission{request: request, record: codec.Marshal(request)})
-			}
-			t.open(fresh)
-			return nil
-		})
-		if err != nil {
+		if err := r.step(ctx, func(t *txn) error { t.reopen(requests); return nil }); err != nil {
 			return err
 		}
 	}

@@ -156,6 +156,7 @@ func TestABackupIsNotReplacedByThatOfAnOlderDatabase(t *testing.T) {
 	must(s.Accept(ctx, storetest.Request(1, v), v))
 	must(backUp(t, s, dir))
 	goBack()
+	lose(t, config, copies)
 	check(goOn(t, config))
 	s = open(t, config)
 	for i := 2; i < 5; i++ { // so that it has counted more changes
@@ -201,6 +202,7 @@ func TestARestoreHidesNoLossOfTheDatabases(t *testing.T) {
 	if err := restore(); err == nil {
 		t.Fatal("the restore gave up an accepted request")
 	}
+	lose(t, config, copies) // so the go-on gives the request up
 	check(goOn(t, config))
 	check(restore())
 }

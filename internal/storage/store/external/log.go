@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -95,9 +96,10 @@ func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.D
 	if f.Stale() {
 		return false, store.ErrStale
 	}
+	cancelled := jobs.cancelledIn(segment)
 	var beside errgroup.Group
 	beside.Go(func() error {
-		return retry(ctx, func() error { return s.bucket.WriteJobs(ctx, head, segment.Period, jobs.begunIn(segment)) })
+		return retry(ctx, func() error { return s.bucket.WriteJobs(ctx, head, segment.Period, jobs.begunIn(segment), cancelled) })
 	})
 	if err := cmp.Or(s.putUnlessGoneOn(ctx, blobs.SegmentName(head), link.Header), beside.Wait()); err != nil {
 		return false, err
@@ -107,7 +109,8 @@ func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.D
 		return false, err
 	}
 	err := s.transact(ctx, func(t *txn) {
-		if t.Head == parent && !f.Stale() && !jobs.anyGivenUp(segment) {
+		jobsAreAsWritten := !jobs.anyGivenUp(segment) && slices.Equal(cancelled, jobs.cancelledIn(segment))
+		if t.Head == parent && !f.Stale() && jobsAreAsWritten {
 			t.append(segment, head, leaf, jobs)
 			t.keepHeader(head.Number, link.Header)
 			t.Queue(dropDraft, body[:])

@@ -220,7 +220,7 @@ func TestAnOldJobTakesNoLaterJobsLines(t *testing.T) {
 			want := must(s.Job(ctx, first.Key))
 			goBack()
 			if strings.HasSuffix(scene, "0.2.0") {
-				lose(t, config, "jobs/")
+				lose(t, config, "jobs/", copies)
 				want.Job, want.Lost = store.Job{Key: first.Key}, true
 			}
 			check(goOn(t, config))
@@ -483,7 +483,7 @@ func TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase(t *testing.T) {
 	s := open(t, config)
 	j := acceptJob(t, s, "night", storetest.Activate(t.Context(), s, "v1"), 1)
 	decideLines(t, s, j, 10, 1)
-	lose(t, config, "jobs/") // which release 0.2.0 did not write
+	lose(t, config, "jobs/", copies) // which release 0.2.0 did not write
 	emptyDatabase(t, config)
 	if check(goOn(t, config)); must(open(t, config).Job(t.Context(), j.Key)).Lost {
 		t.Error("the job is lost")
@@ -492,7 +492,6 @@ func TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase(t *testing.T) {
 
 func TestAnOpenRequestOutlastsItsDatabase(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "R2")
 	config := found(t, shared.Primary)
 	s := open(t, config)
 	v := storetest.Activate(t.Context(), s, "v1")

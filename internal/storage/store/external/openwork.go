@@ -12,45 +12,80 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// openWork is what the database had open when a repair began to extend its log.
+// openWork is what the database had open when a repair began to extend its log, and what the repair has opened since.
 type openWork struct {
-	requests, plain, jobs map[store.WorkKind][]store.Key // plain are the requests of release 0.1.0
-	numbers               map[uint64]bool                // of all jobs
-	// survivors are the bucket's. spared are the open jobs that are among those.
-	survivors store.Survivors
-	spared    map[store.WorkKind][]store.Key
+	// spared is the work that is among the bucket's survivors, and doubtful is the rest. plain are the requests of release 0.1.0.
+	spared, doubtful, plain workByKind
+	survivors               store.Survivors
+	numbers                 map[uint64]bool // of all jobs
 }
 
-func (r *repair) readOpenWork(ctx context.Context) (*openWork, error) {
+// A workByKind has, for each kind, the rows that an outcome of that kind may have decided.
+type workByKind map[store.WorkKind][]openRow
+
+type openRow struct {
+	key  store.Key
+	drop string // the statement that deletes it
+}
+
+func (w workByKind) add(requests []store.Request, jobs []store.JobStatus) {
+	lone, open := store.OpenByKind(requests, jobs)
+	for drop, byKind := range map[string]map[store.WorkKind][]store.Key{dropRequest: lone, dropOpenJob: open} {
+		for kind, keys := range byKind {
+			for _, key := range keys {
+				w[kind] = append(w[kind], openRow{key, drop})
+			}
+		}
+	}
+}
+
+// drop deletes the rows of a segment's kinds.
+func (w workByKind) drop(t *txn, segment *store.Segment) {
+	for _, o := range segment.Outcomes {
+		for _, row := range w[o.Kind()] {
+			t.Queue(row.drop, []byte(row.key.Tenant), []byte(row.key.ID))
+		}
+		delete(w, o.Kind())
+	}
+}
+
+func (w *openWork) add(requests []store.Request, jobs []store.JobStatus) {
+	var sparedJobs, otherJobs []store.JobStatus
+	for _, j := range jobs {
+		if w.numbers[j.Number] = true; w.survivors.Cover(0, &j) {
+			sparedJobs = append(sparedJobs, j)
+		} else {
+			otherJobs = append(otherJobs, j)
+		}
+	}
+	spared, others := w.survivors.Split(requests)
+	w.spared.add(spared, sparedJobs)
+	w.doubtful.add(others, otherJobs)
+	w.plain.add(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
+}
+
+// knowOpenWork reads r.open, unless it has been read.
+func (r *repair) knowOpenWork(ctx context.Context) error {
+	if r.open != nil {
+		return nil
+	}
 	var requests []store.Request
 	var jobs []store.JobStatus
 	if err := r.scan(ctx, readRecords(&requests, `SELECT record FROM open_requests`), readUnfiledJobs(&jobs)); err != nil {
-		return nil, err
+		return err
 	}
 	survivors, err := r.bucket.ReadSurvivors(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	w := &openWork{numbers: map[uint64]bool{}, survivors: survivors}
-	var spared, others []store.JobStatus
-	for _, j := range jobs {
-		if w.numbers[j.Number] = true; survivors.Cover(0, &j) {
-			spared = append(spared, j)
-		} else {
-			others = append(others, j)
-		}
-	}
-	w.requests, w.jobs = store.OpenByKind(requests, others)
-	_, w.spared = store.OpenByKind(nil, spared)
-	w.plain, _ = store.OpenByKind(slices.DeleteFunc(requests, func(r store.Request) bool { return r.Ciphertext != nil }), nil)
-	return w, nil
+	r.open = &openWork{workByKind{}, workByKind{}, workByKind{}, survivors, map[uint64]bool{}}
+	r.open.add(requests, jobs)
+	return nil
 }
 
 // knowJobs adds to the survivors, for a segment that is lost, and so names no line.
-func (r *repair) knowJobs(ctx context.Context, jobs []store.JobStatus) (err error) {
-	if r.open == nil {
-		r.open, err = r.readOpenWork(ctx)
-	}
+func (r *repair) knowJobs(ctx context.Context, jobs []store.JobStatus) error {
+	err := r.knowOpenWork(ctx)
 	if err == nil {
 		r.open.survivors.Jobs = append(r.open.survivors.Jobs, jobs...)
 	}
@@ -62,35 +97,26 @@ const dropOpenJob = `DELETE FROM jobs WHERE tenant = $1 AND id = $2 AND open`
 
 // dropUnnamed forgets the open work that a segment may have decided without naming it, which would otherwise get a second outcome.
 func (r *repair) dropUnnamed(t *txn, segment *store.Segment) {
-	drop := func(statement string, open map[store.WorkKind][]store.Key) {
-		for _, o := range segment.Outcomes {
-			kind := o.Kind()
-			for _, key := range open[kind] {
-				t.Queue(statement, []byte(key.Tenant), []byte(key.ID))
-			}
-			delete(open, kind)
-		}
-	}
 	if segment.Twin() && len(r.open.plain) > 0 {
 		r.hadPlain = true
-		drop(dropRequest, r.open.plain)
+		r.open.plain.drop(t, segment)
 	}
 	if segment.Expired() {
-		drop(dropRequest, r.open.requests)
-		drop(dropOpenJob, r.open.jobs)
+		r.open.doubtful.drop(t, segment)
 		if segment.Number > r.open.survivors.Head.Number {
-			drop(dropOpenJob, r.open.spared)
+			r.open.spared.drop(t, segment)
 		}
 	}
 }
 
-// matchJobs leaves in known the records that a segment's lines belong to. begun are those that the bucket has beside the segment.
-// A job that only the bucket knows has no pieces, so it is lost until its last line is found.
-func (r *repair) matchJobs(t *txn, segment *store.Segment, known map[store.Key]*store.JobStatus, begun []store.JobStatus) {
+// matchJobs leaves in known the records that a segment's lines belong to. begun and cancelled are what the bucket has beside the segment.
+// A job that only its segments tell of has no pieces, so it is lost until its last line is found.
+func (r *repair) matchJobs(t *txn, segment *store.Segment, known map[store.Key]*store.JobStatus, begun []store.JobStatus, cancelled []store.Key) {
 	vouched := map[store.Key]bool{}
 	for _, j := range begun {
 		vouched[j.Key] = true
 		if own := known[j.Key]; own != nil && own.Open() && own.Accepted.Equal(j.Accepted) && bytes.Equal(own.Details, j.Details) {
+			own.Cancelled = own.Cancelled || j.Cancelled
 			continue
 		}
 		if j.Lost, known[j.Key] = true, &j; r.open.numbers[j.Number] {
@@ -107,6 +133,11 @@ func (r *repair) matchJobs(t *txn, segment *store.Segment, known map[store.Key]*
 			len(j.Runs) == 0 && !vouched[j.Key] && (unseen || j.Lost):
 			delete(known, j.Key)
 		case o.Failure == store.Cancelled:
+			j.Cancelled = true
+		}
+	}
+	for _, key := range cancelled {
+		if j := known[key]; j != nil {
 			j.Cancelled = true
 		}
 	}

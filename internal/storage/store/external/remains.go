@@ -40,7 +40,7 @@ func (s *outcomes) readRemains(ctx context.Context, h store.Heading) (store.Rema
 	// Before the migration that adds the column filed, the query finds the outer one.
 	filed := readRecords(&r.Filed, `SELECT record FROM (SELECT 0 AS filed) AS unmigrated, LATERAL (SELECT record FROM jobs WHERE filed = $1) AS j`, h.Number)
 	var unfiled []store.JobStatus
-	_, err := s.snapshot(ctx, filed, readUnfiledJobs(&unfiled), func(b batch) {
+	_, err := s.durableSnapshot(ctx, nil, filed, readUnfiledJobs(&unfiled), func(b batch) {
 		r.Keys, r.Usage = nil, nil
 		var tenant, id, model []byte
 		var u store.Usage
@@ -76,7 +76,7 @@ func (r *repair) loadRemains(ctx context.Context, lost *store.LostBody, c *store
 	if remains.Jobs = store.JobsIn(h.Number, c.Jobs); err == nil && r.ring.GivenUp.Has(h.Number) {
 		err = r.bucket.WriteRemains(ctx, remains, r.ring.Disposal)
 	}
-	if err := cmp.Or(err, r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun)); err != nil {
+	if err := cmp.Or(err, r.bucket.Put(ctx, blobs.SegmentName(h.Head()), h.Encode()), r.bucket.WriteJobs(ctx, h.Head(), h.Period, begun, nil)); err != nil {
 		return err
 	}
 	return r.extend(ctx, remains.StandIn(), h.Head())

@@ -28,6 +28,8 @@ type repair struct {
 	open     *openWork     // nil until the log is extended
 	hasty    bool          // whether its steps are tentative
 	hadPlain bool          // whether it has deleted rows of release 0.1.0
+
+	damagedCopies int // of open work
 }
 
 // givenUp is the state's Old in a database that a move by release 0.1.0 has left for another.
@@ -99,8 +101,8 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
 	}
 	err := r.checkConverted(segment)
-	if err == nil && r.open == nil {
-		r.open, err = r.readOpenWork(ctx)
+	if err == nil {
+		err = r.knowOpenWork(ctx)
 	}
 	if err != nil {
 		return err
@@ -110,8 +112,9 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 		survivors = survivors.In(head.Number)
 	}
 	jobs, begun := jobsAmong(&store.Finish{Outcomes: segment.Outcomes, Filed: segment.Filed}, survivors), survivors.Begun(head.Number)
+	var cancelled []store.Key
 	if len(jobs.reads) > 0 && !segment.Expired() {
-		if begun, err = r.bucket.ReadJobs(ctx, head); err != nil {
+		if begun, cancelled, err = r.bucket.ReadJobs(ctx, head); err != nil {
 			return err
 		}
 	}
@@ -122,7 +125,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 	}
 	err = r.step(ctx, func(t *txn) error {
 		r.dropUnnamed(t, segment)
-		r.matchJobs(t, segment, jobs.known, begun)
+		r.matchJobs(t, segment, jobs.known, begun, cancelled)
 		t.append(segment, head, leaf, jobs)
 		for _, j := range jobs.known {
 			r.open.numbers[j.Number] = true
@@ -158,6 +161,9 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 			return err
 		}
 		counter = r.now.Claimed
+		if err := r.copyAllFor(ctx, counter); err != nil {
+			return err
+		}
 		err := r.bucket.Create(ctx, blobs.IncarnationName(counter), codec.Marshal(r.now.Head))
 		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {
 			return err

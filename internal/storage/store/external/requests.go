@@ -94,7 +94,7 @@ func (s *requests) acceptSets(ctx context.Context, sets [][]submission) (*[][]st
 	tried := make([]bool, len(sets)) // whether an attempt that seemed to fail may have recorded it
 	answers := make([][]store.Status, len(sets))
 	var active store.Active
-	_, err := s.answer(ctx, append(keys, rivals...), s.transact, func(t *txn, statuses []store.Status) {
+	_, err := s.answer(ctx, append(keys, rivals...), s.transact, func(t *txn, statuses []store.Status) []openRequest {
 		for i, set := range sets {
 			answers[i], statuses = statuses[:len(set)], statuses[len(set):]
 		}
@@ -102,13 +102,13 @@ func (s *requests) acceptSets(ctx context.Context, sets [][]submission) (*[][]st
 		for i, rival := range rivals {
 			taken[rival] = statuses[i]
 		}
-		t.accept(sets, answers, taken, active, tried)
+		return t.accept(sets, answers, taken, active, tried)
 	}, readActiveFor(&active, headers...))
 	return &answers, err
 }
 
 func (s *requests) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
-	return s.answer(ctx, keys, s.look, func(*txn, []store.Status) {})
+	return s.answer(ctx, keys, s.look, func(*txn, []store.Status) []openRequest { return nil })
 }
 
 // prefetch brings the keys' pages into the database's memory, on several connections and with no lock.
@@ -132,30 +132,32 @@ func (s *requests) prefetch(ctx context.Context, keys []store.Key) {
 // A runner is ledger.transact or ledger.look.
 type runner func(context.Context, func(*txn), ...read) error
 
-// answer reads the keys' statuses in a transaction, and lets f change them. It returns them once the bucket has marked all that they show.
-func (s *requests) answer(ctx context.Context, keys []store.Key, run runner, f func(*txn, []store.Status), reads ...read) (*[]store.Status, error) {
+// answer reads the keys' statuses in a transaction, and lets f change them, which returns the requests that it has recorded. It returns
+// the statuses once the bucket has all that they show.
+func (s *requests) answer(ctx context.Context, keys []store.Key, run runner, f func(*txn, []store.Status) []openRequest, reads ...read) (*[]store.Status, error) {
 	if err := s.noticeGoOnLately(ctx); err != nil {
 		return nil, err
 	}
 	s.prefetch(ctx, keys)
 	var statuses []store.Status
+	var recorded []openRequest
 	var seen state
 	err := run(ctx, func(t *txn) {
-		f(t, statuses)
+		recorded = f(t, statuses)
 		seen = t.state
 	}, append(reads, readStatuses(&statuses, keys))...)
 	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == seen.Head.Number }) {
 		err = s.ensureMarker(ctx, seen.Head)
 	}
 	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.State == store.Open }) {
-		err = s.markChanges(ctx, seen)
+		err = s.confirmRequests(ctx, seen, statuses, recorded)
 	}
 	return &statuses, err
 }
 
 // accept records the sets whose keys are all new and whose versions are active, and updates their statuses. The other new keys stay Absent.
 // taken has the status of each request's Unless, and gains the requests that are recorded.
-func (t *txn) accept(sets [][]submission, answers [][]store.Status, taken map[store.Key]store.Status, active store.Active, tried []bool) {
+func (t *txn) accept(sets [][]submission, answers [][]store.Status, taken map[store.Key]store.Status, active store.Active, tried []bool) []openRequest {
 	var fresh []submission
 	for n, set := range sets {
 		statuses, wanted := answers[n], true
@@ -180,14 +182,15 @@ func (t *txn) accept(sets [][]submission, answers [][]store.Status, taken map[st
 		}
 		fresh, tried[n] = append(fresh, set...), true
 	}
-	if len(fresh) > 0 {
-		t.open(fresh)
-		t.Changes++
+	if len(fresh) == 0 {
+		return nil
 	}
+	t.Changes++
+	return t.open(fresh)
 }
 
 // open records requests whose keys are known to be new.
-func (t *txn) open(fresh []submission) {
+func (t *txn) open(fresh []submission) (rows []openRequest) {
 	var sequences, times []int64
 	var keys []store.Key
 	var headers, records [][]byte
@@ -196,12 +199,13 @@ func (t *txn) open(fresh []submission) {
 		t.Open++
 		sequences, times = append(sequences, t.Sequence), append(times, in.request.Accepted.UnixNano())
 		keys, headers = append(keys, in.request.Header.Key), append(headers, store.AppendGeneration(withoutKey(in.request.Header), in.request.Period.Generation))
-		records = append(records, in.record)
+		records, rows = append(records, in.record), append(rows, openRequest{in.request, t.Sequence})
 	}
 	tenants, ids := columns(keys)
 	t.Queue(`INSERT INTO open_requests
 		SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bytea[], $4::bytea[], $5::bytea[], $6::bytea[])`,
 		sequences, times, tenants, ids, headers, records)
+	return rows
 }
 
 // withoutKey encodes a header for a row, which has the key in columns of its own.

@@ -87,10 +87,8 @@ func (s *outcomes) thinSome(ctx context.Context, again *lap) (busy bool, _ error
 // saveSurvivors writes only what is durable, and has been marked.
 func (s *outcomes) saveSurvivors(ctx context.Context, d store.Disposal) error {
 	var jobs []store.JobStatus
-	seen, err := s.snapshot(ctx, readUnfiledJobs(&jobs))
-	if err == nil {
-		err = s.look(ctx, onlyRead)
-	}
+	var requests []store.Request
+	seen, err := s.durableSnapshot(ctx, nil, readUnfiledJobs(&jobs), readHeaders(&requests))
 	if err == nil {
 		_, err = s.marked(ctx, seen.Head.Number)
 	}
@@ -100,6 +98,9 @@ func (s *outcomes) saveSurvivors(ctx context.Context, d store.Disposal) error {
 	survivors := store.Survivors{Head: seen.Head}
 	for _, j := range jobs {
 		survivors.Offer(j, seen.Expired, d)
+	}
+	for _, r := range requests {
+		survivors.OfferRequest(r, seen.Expired, d)
 	}
 	return s.bucket.WriteSurvivors(ctx, seen.Incarnation.Counter, survivors)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// OutlastAnExpiry has jobs of one kind live through an expiry of segments 1 to 3, each in its own way. It calls copyLedger while all are open.
+// OutlastAnExpiry has jobs and a request of one kind live through an expiry of segments 1 to 3, each in its own way. It calls copyLedger while all are open.
 // The function that it returns checks a store that has gone on from that copy.
 func OutlastAnExpiry(ctx context.Context, s store.Store, v store.Version, copyLedger func()) func(*testing.T, store.Store) {
 	accepted := time.Unix(0, 0).UTC()
@@ -30,6 +30,9 @@ func OutlastAnExpiry(ctx context.Context, s store.Store, v store.Version, copyLe
 		must(s.Finish(ctx, f))
 	}
 	expired, waiting, long, open := accept("used-again"), accept("waiting"), accept("long"), accept("open")
+	lone := Request("waiting", v)
+	lone.Accepted, lone.Class, lone.Period.Time = accepted, waiting.Class, 30
+	must(s.Accept(ctx, lone, v))
 	copyLedger()
 	decide(expired, 10, "", 1, 2)
 	decide(long, 10, "too late", 1)
@@ -51,6 +54,9 @@ func OutlastAnExpiry(ctx context.Context, s store.Store, v store.Version, copyLe
 		t.Helper()
 		if got := describe(s); got != want {
 			t.Errorf("the jobs are\n%sand were\n%s", got, want)
+		}
+		if must(s.Read(ctx, lone.Header.Key)).State != store.Open {
+			t.Error("the request that was waiting is forgotten")
 		}
 		if j := must(s.Job(ctx, expired.Key)); j.Accepted.Equal(expired.Accepted) {
 			t.Errorf("a job has the lines of a later one of its name: %+v", j)

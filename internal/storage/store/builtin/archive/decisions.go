@@ -88,7 +88,7 @@ const survivorsFile = "survivors"
 
 // SaveSurvivors replaces the archive's copy.
 func (a *Archive) SaveSurvivors(s store.Survivors) error {
-	if len(s.Jobs) == 0 {
+	if s.IsEmpty() {
 		return a.dir.remove(survivorsFile)
 	}
 	return checksummed.Save(a.dir.join(survivorsFile), s)

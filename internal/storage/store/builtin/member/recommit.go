@@ -54,6 +54,7 @@ type recommitter struct {
 
 	sought         map[store.Digest]bool          // the versions whose cards have been seen to
 	requests, jobs map[store.WorkKind][]store.Key // those that may still be open
+	spared         map[store.WorkKind][]store.Key // the open requests that are among the survivors, which requests leaves out
 	survivors      *store.Survivors               // nil until they have been sought
 }
 
@@ -145,6 +146,7 @@ func (r *recommitter) commitExpired(ctx context.Context, segment archive.Decided
 			delete(r.requests, kind)
 			if segment.Number > r.survivors.Head.Number {
 				delete(r.jobs, kind)
+				delete(r.spared, kind)
 			}
 		}
 	}
@@ -158,10 +160,15 @@ func (r *recommitter) decideAll(view *state.View, kinds []store.WorkKind, c *sta
 		if err != nil {
 			return err
 		}
-		r.requests, r.jobs = store.OpenByKind(held.Open, held.Jobs)
+		spared, others := r.survivors.Split(held.Open)
+		r.requests, r.jobs = store.OpenByKind(others, held.Jobs)
+		r.spared, _ = store.OpenByKind(spared, nil)
 	}
 	for _, kind := range kinds {
 		c.Decided = append(c.Decided, r.requests[kind]...)
+		if c.Head.Number > r.survivors.Head.Number {
+			c.Decided = append(c.Decided, r.spared[kind]...)
+		}
 		jobs, err := view.Jobs(r.jobs[kind])
 		if err != nil {
 			return err

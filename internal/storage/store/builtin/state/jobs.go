@@ -227,13 +227,22 @@ func (v *View) Jobs(keys []store.Key) (map[store.Key]*store.JobStatus, error) {
 	return known, nil
 }
 
-// Survivors reads every job's record.
+// Survivors reads the record of every job and open request.
 func (v *View) Survivors(d store.Disposal) (store.Survivors, error) {
 	s := store.Survivors{Head: v.Meta.Head}
 	err := v.each(jobTable, func(_, value []byte) error {
 		var j store.JobStatus
 		err := codec.Unmarshal(value, &j)
 		s.Offer(j, v.Meta.Expired, d)
+		return err
+	})
+	if err != nil {
+		return s, err
+	}
+	err = v.each(recordTable, func(_, value []byte) error {
+		var r store.Request
+		err := codec.Unmarshal(value, &r)
+		s.OfferRequest(r, v.Meta.Expired, d)
 		return err
 	})
 	return s, err

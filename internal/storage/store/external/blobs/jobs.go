@@ -18,6 +18,8 @@ const jobFolder = "jobs/"
 type begunJobs struct {
 	Period store.Period // the segment's
 	Jobs   []store.JobStatus
+	// Cancelled are the jobs with lines in the segment that have been cancelled. A line that had started does not show that.
+	Cancelled []store.Key `cbor:",omitempty"`
 	// Remains are in an object of their own, beside a segment that has been given up. They are thinned in the same pass.
 	Remains *store.Remains `cbor:",omitempty"`
 }
@@ -25,12 +27,12 @@ type begunJobs struct {
 // beside turns a segment's name, or its prefix, into that of its jobs' object.
 func beside(segment string) string { return jobFolder + strings.TrimPrefix(segment, SegmentFolder) }
 
-// WriteJobs stores those that begin in a segment, if any, without their pieces and outcomes.
-func (b *Bucket) WriteJobs(ctx context.Context, head store.Head, p store.Period, jobs []store.JobStatus) error {
-	if len(jobs) == 0 {
+// WriteJobs stores those that begin in a segment, if any, without their pieces and outcomes, and names those that are cancelled.
+func (b *Bucket) WriteJobs(ctx context.Context, head store.Head, p store.Period, jobs []store.JobStatus, cancelled []store.Key) error {
+	if len(jobs)+len(cancelled) == 0 {
 		return nil
 	}
-	begun := begunJobs{Period: p}
+	begun := begunJobs{Period: p, Cancelled: cancelled}
 	for _, j := range jobs {
 		j.Pieces = nil
 		begun.Jobs = append(begun.Jobs, store.JobStatus{Job: j.Job, Number: j.Number, Cancelled: j.Cancelled})
@@ -39,15 +41,15 @@ func (b *Bucket) WriteJobs(ctx context.Context, head store.Head, p store.Period,
 }
 
 // ReadJobs returns none if the object is lost.
-func (b *Bucket) ReadJobs(ctx context.Context, head store.Head) ([]store.JobStatus, error) {
+func (b *Bucket) ReadJobs(ctx context.Context, head store.Head) (jobs []store.JobStatus, cancelled []store.Key, _ error) {
 	var begun begunJobs
 	data, err := b.Get(ctx, beside(SegmentName(head)))
 	if IsLoss(err) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err == nil {
 		err = codec.Unmarshal(data, &begun)
 	}
-	return begun.Jobs, err
+	return begun.Jobs, begun.Cancelled, err
 }
 
 // ThinJobs deletes those that have expired or been erased, beside the segments of some numbers and their rivals.
@@ -55,12 +57,14 @@ func (b *Bucket) ThinJobs(ctx context.Context, d store.Disposal, first, last uin
 	thin := func(data []byte) ([]byte, bool) {
 		var begun begunJobs
 		codec.Unmarshal(data, &begun) // an object that is lost has none
-		had := len(begun.Jobs)
-		begun.Jobs = slices.DeleteFunc(begun.Jobs, func(j store.JobStatus) bool {
-			return d.Expires(store.SegmentHeader{Period: begun.Period}) || slices.Contains(d.Erased, j.Key.Tenant)
-		})
+		had := len(begun.Jobs) + len(begun.Cancelled)
+		isGone := func(job store.Key) bool {
+			return d.Expires(store.SegmentHeader{Period: begun.Period}) || slices.Contains(d.Erased, job.Tenant)
+		}
+		begun.Jobs = slices.DeleteFunc(begun.Jobs, func(j store.JobStatus) bool { return isGone(j.Key) })
+		begun.Cancelled = slices.DeleteFunc(begun.Cancelled, isGone)
 		thinner := thinRemains(begun.Remains, d)
-		return codec.Marshal(begun), len(begun.Jobs) < had || thinner
+		return codec.Marshal(begun), len(begun.Jobs)+len(begun.Cancelled) < had || thinner
 	}
 	for name, err := range b.List(ctx, jobFolder, beside(SegmentPrefix(first))) {
 		if err != nil || name > beside(SegmentPrefix(last+1)) {
@@ -82,7 +86,7 @@ func (b *Bucket) WriteSurvivors(ctx context.Context, incarnation uint64, s store
 		var there datedSurvivors
 		codec.Unmarshal(data, &there) // an object that is lost has none
 		isLater := cmp.Or(cmp.Compare(incarnation, there.Incarnation), cmp.Compare(s.Head.Number, there.Head.Number)) >= 0
-		return codec.Marshal(datedSurvivors{s, incarnation}), isLater && len(s.Jobs)+len(there.Jobs) > 0
+		return codec.Marshal(datedSurvivors{s, incarnation}), isLater && !(s.IsEmpty() && there.IsEmpty())
 	})
 }
 

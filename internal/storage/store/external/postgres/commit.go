@@ -19,6 +19,7 @@ package postgres
 // in order, so the first is durable once the second is. Others may read its writes before then, and wait in the same way.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -286,11 +287,32 @@ func (db *DB) queueFlush(b *pgx.Batch, conn *pgxpool.Conn) (confirm func(ctx con
 // Snapshot makes the reads from one snapshot, which holds up no transaction, and may not be durable.
 // A table that is truncated after the snapshot began looks empty in it. So the pinned tables are locked against that first.
 func (db *DB) Snapshot(ctx context.Context, reads func(*pgx.Batch), pinned ...string) error {
-	conn, err := db.Pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
+	return db.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return snapshotOn(ctx, conn, reads, pinned) })
+}
+
+// DurableSnapshot is Snapshot, and returns nil only if all that it has read is durable. As for a commit, the flush is on the same
+// connection. A later commit on another would prove nothing: when one of its processes dies, a server ends every session and loses what
+// it has not flushed, but keeps the time of its start.
+func (db *DB) DurableSnapshot(ctx context.Context, reads func(*pgx.Batch), pinned ...string) error {
+	return db.onPrimary(ctx, func(ctx context.Context, conn *pgxpool.Conn) error {
+		var settings Settings
+		err := snapshotOn(ctx, conn, func(b *pgx.Batch) {
+			reads(b)
+			b.Queue(`SELECT ` + settingsColumns).QueryRow(func(row pgx.Row) error { return row.Scan(settings.fields()...) })
+		}, pinned)
+		if err := cmp.Or(err, db.checkUnlessTrial(settings)); err != nil {
+			return err
+		}
+		var flushing pgx.Batch
+		confirm := db.queueFlush(&flushing, conn)
+		if err := conn.SendBatch(ctx, &flushing).Close(); err != nil {
+			return fmt.Errorf("a snapshot was not confirmed: %w", err)
+		}
+		return confirm(ctx, settings)
+	})
+}
+
+func snapshotOn(ctx context.Context, conn *pgxpool.Conn, reads func(*pgx.Batch), pinned []string) error {
 	begin := `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
 		SET LOCAL search_path = sliceproof; SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
 	for _, table := range pinned {

@@ -10,9 +10,9 @@
 
 **Tests.** `TestALostJobKeepsItsDecidedLines`, and `TestARollbackExcusesOnlyTheRecordsOfItsOwnJobs` for the judge.
 
-**The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost. The judge excuses that 410 no more, and the test of the excuse is gone with it. The fault still waits for open work to end.
+**The rest, in 0.2.1.** A job's record now goes to the bucket with its first lines ([the design](../../old-databases.md)). So a go-on brings a finished job back whole, with its stream and its place in the list. `TestAFinishedJobOutlastsItsDatabase` shows it. A job that 0.2.0 began has no such record, and one that was still open stays lost. The judge excuses that 410 no more, and the test of the excuse is gone with it. The fault still waits for open work to end.
 
-**Why open work stays lost.** The database has the only copy of a lone request's input, and of a job's acceptance or cancellation until its first outcome. The bucket has just their count. Two histories that differ in one claim leave the same bucket, so no go-on can bring back the right one.
+**Why open work stayed lost.** The database has the only copy of a lone request's input, and of a job's acceptance or cancellation until its first outcome. The bucket has just their count. Two histories that differ in one claim leave the same bucket, so no go-on can bring back the right one.
 Only storing more would help. These were weighed, and none was built:
 
 | Option | Why not |
@@ -21,6 +21,11 @@ Only storing more would help. These were weighed, and none was built:
 | Write it after the commit, before the 202 | Any gateway may confirm the request, so each would have to copy every input. All inputs would then stay in the bucket, unless its keys get a new right to delete. And a go-on would give a second outcome to a request whose first has expired |
 | Let a scheduler copy all open work every few seconds | Most requests end sooner. A job would come back without its cancellation |
 
-The second copy of open work is the synchronous standby, and a go-on is for when that is lost too. `TestAnOpenRequestOutlastsItsDatabase` is expected to fail.
+The second copy of open work is the synchronous standby, and a go-on is for when that is lost too.
 
-**In 0.3.0** what is left is stated as [a limit](../limits.md).
+**In 0.3.0** what was left was stated as [a limit](../../limits.md).
+
+**In 0.3.1** an independent reading of the limits showed that this one could be cured. Open work now has [copies in the bucket](../../copies-of-open-work.md), from which a go-on or a restore opens it again. That page has the cost.
+`TestAnOpenRequestOutlastsItsDatabase`, `TestOpenWorkOutlastsTwoLossesOfItsDatabase` and `TestWorkThatAnotherGatewayConfirmsOutlastsItsDatabase` failed before.
+
+**What is left.** A job that ended under 0.2.0, and has not been filed since, has no record in the bucket. If the database is lost, its lines keep their results and the job answers 410. `TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase` is expected to fail.

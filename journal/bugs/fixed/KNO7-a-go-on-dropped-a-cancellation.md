@@ -1,0 +1,3 @@
+# KNO7. A go-on once dropped a cancellation
+
+This is [LED16](LED16-a-go-on-forgot-a-cancellation.md).
