@@ -17,5 +17,10 @@ Any other majority, or a tie, needs most of the stores, or the database, or a le
 **Cost.** If only one gateway runs, it waits in two more cases: beside a wrong store and a lost one, of three; and beside one scheduler, if the database's clock is wrong and the bucket's too.
 Two gateways or two stores on one machine, under different addresses, still count as two. A log that is already dated ahead stays so.
 
-**What is still open.** Of two machines, neither can tell whose clock is wrong. The one with most of the stores is believed, and one with the database and the bucket stops the other.
-No fix exists without a third clock. `TestOneMachineGoesOnBesideAWrongClockOnTheOther` is marked as expected to fail.
+**In 0.3.0,** of two machines, the one with most of the stores was believed. If its clock was ahead, the log was dated in the future for good.
+
+**In 0.3.1** a host that no other agrees with never wins against an earlier clock. The case "the one of two that has most stores" of `TestAHostHasOneVote` had demanded the opposite, and failed once it was turned round. This was not played on real processes.
+The cost is that such a pair of machines also stops if the lesser one's clock is behind, until that is set.
+
+**What is still open.** Of two machines, neither can tell whose clock is wrong: "A is right and B a day behind" gives the same readings as "B is right and A a day ahead". So no rule both goes on and dates rightly, without a third clock.
+Work stops, or is dated by the earlier clock if that machine has most of the stores. No such date is before the log's last, and later outcomes are right once the clock is. `TestOneMachineGoesOnBesideAWrongClockOnTheOther` is marked as expected to fail.

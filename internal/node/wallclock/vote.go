@@ -25,6 +25,9 @@ type electorate struct {
 //
 // A majority of the hosts must include two stores' or two gateways', since a store and a gateway may be pods on one machine.
 // Any other majority, or a tie, needs most of the storage on its side, or a lead of two umpires. In a tie that lead comes first, so only one side wins.
+//
+// A host that no other agrees with never wins against an earlier clock, whatever storage it has. The log's times never go back,
+// so a date in the future would stay for good.
 func (e electorate) vote(offsets map[string]time.Duration) (time.Duration, error) {
 	voters := slices.Concat(e.storage, e.gateways)
 	agreeing, against := split(voters, offsets)
@@ -36,6 +39,10 @@ func (e electorate) vote(offsets map[string]time.Duration) (time.Duration, error
 	lead, umpires := hosts(agreeing)-hosts(against), hosts(ayes)-hosts(noes)
 	overruled := lead == 0 && len(farBucket)-umpires >= 2
 	backed := 2*len(stores) > len(e.storage) && !overruled || len(bucket)+umpires >= 2
+	mayBeAhead := slices.ContainsFunc(against, func(p cluster.Peer) bool { return offsets[p.Name] < 0 })
+	if isAlone := hosts(slices.Concat(agreeing, ayes, bucket)) == 1; isAlone && mayBeAhead {
+		backed = false
+	}
 	switch {
 	case lead > 0 && max(hosts(stores), hosts(gateways)) > 1, lead >= 0 && backed && len(agreeing) > 0:
 		return sorted(agreeing, offsets)[len(agreeing)/2], nil

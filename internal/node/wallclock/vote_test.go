@@ -10,7 +10,7 @@ import (
 )
 
 // A node is a letter for its role and a digit for its host: g is a gateway, s a scheduler and t or T a store. The voting node is
-// the first of those that agree. D is the database, and B the bucket.
+// the first of those that agree. D is the database, and B the bucket. A clock that disagrees is behind, or with + ahead.
 func TestAHostHasOneVote(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes, agree, disagree string
@@ -28,7 +28,9 @@ func TestAHostHasOneVote(t *testing.T) {
 		"two hosts":                             {"g1 g2 t3 t4 t5", "g1 g2", "", true},
 		"two against a host of many nodes":      {"g1 g2 g3 t1 t2 t3", "g2 g3", "g1 t1", true},
 		"one host that has it all":              {"g1 t1", "s1 g1 t1", "", true},
-		"the one of two that has most stores":   {"g1 g2 t1 t2 T1", "g1 t1 T1", "g2 t2", true},
+		"the one of two that has most stores":   {"g1 g2 t1 t2 T1", "g1 t1 T1", "g2 t2", false},
+		"that one, if the other is ahead":       {"g1 g2 t1 t2 T1", "g1 t1 T1", "+g2 +t2", true},
+		"the other, if it is behind":            {"g1 g2 t1 t2 T1", "s2 g2 t2", "+g1 +t1 +T1", false},
 		"the other":                             {"g1 g2 t1 t2 T1", "s2 g2 t2", "g1 t1 T1", false},
 		"a scheduler and the database":          {"g1 g2 s1 s2 D", "s1 D", "", true},
 		"the last host and the bucket":          {"g1 g2 s1 s2 D", "s1 g1 B", "D", true},
@@ -54,7 +56,8 @@ func TestAHostHasOneVote(t *testing.T) {
 			offsets[peer(node).Name] = 0
 		}
 		for node := range strings.FieldsSeq(c.disagree) {
-			offsets[peer(node).Name] = -time.Hour
+			node, isAhead := strings.CutPrefix(node, "+")
+			offsets[peer(node).Name] = map[bool]time.Duration{false: -time.Hour, true: time.Hour}[isAhead]
 		}
 		if _, err := e.vote(offsets); (err == nil) != c.trusted {
 			t.Errorf("%s: %v", name, err)
