@@ -22,7 +22,9 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
+	"github.com/sliceproof/sliceproof/internal/storage/translog"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 	"github.com/sliceproof/sliceproof/test/e2e"
 )
@@ -173,6 +175,16 @@ func (s storage) goOnInAFormerBucket(t *testing.T) {
 	n.Run(t, 0, nil, "store go-on --dir cluster --accept-loss") // since it is only another way to the same bucket
 	marked.Store(true)
 	n.Refused(t, "gateway-1/node.json has 7", "store go-on --dir cluster --accept-loss")
+
+	// Only the nodes' own hosts have the new URL, and a scheduler has stored a segment there.
+	marked.Store(false)
+	scheduler := e2e.Must(external.Open(e2e.Must(cluster.LoadConfig(n.Path(config)))))
+	defer scheduler.Close()
+	scheduler.KeepLeaves(translog.Leaves(nil))
+	e2e.Must(scheduler.Finish(t.Context(), store.Finish{Notices: [][]byte{{1}}}))
+	e2e.Check(t, os.WriteFile(n.Path(config), bytes.ReplaceAll(n.Read(config), []byte(replica.URL), []byte(endpoint)), 0o600))
+	marked.Store(true)
+	n.Refused(t, "last segment has 7", "store go-on --dir cluster --accept-loss")
 }
 
 // The database and the bucket both lose a go-on. Whatever still has its counter must be seen to be behind the next.

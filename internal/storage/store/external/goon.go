@@ -104,6 +104,15 @@ func (s *outcomes) GoOnAbove(ctx context.Context, above uint64) (done Resumption
 	return done, err
 }
 
+// LastBucket returns the URL through which the database's last segment was stored, or "" if the database does not say.
+func (s *ledger) LastBucket(ctx context.Context) string {
+	var now state
+	patiently(ctx, func(ctx context.Context) error {
+		return s.db.Snapshot(ctx, all([]read{readValue(&now, `SELECT record FROM state`)}))
+	})
+	return now.Bucket
+}
+
 // checkIndexed returns errPartial unless the database has outcomes of every segment up to its head, unless it has expired. No segment is empty.
 func (r *repair) checkIndexed(ctx context.Context) error {
 	var indexed uint64

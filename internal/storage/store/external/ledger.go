@@ -25,26 +25,27 @@ import (
 // A ledger is one process's transactions on the database. It confirms only what the bucket does not contradict (history.go),
 // and lets calls share transactions (turns.go). Every part of a Store is built on it.
 type ledger struct {
-	cluster  string
-	data     string // the node's data folder
-	operator bool   // whether the process is a command, and no node
-	db       *postgres.DB
-	bucket   *blobs.Bucket
-	seen     witness
-	noted    notedMark
-	queue    queue
-	pace     pace
-	hurry    store.Hurry
-	tokens   *cache.Cache[string, store.Tokens] // by their version, if they are many
-	copied   *lru.Cache[copiedWork, struct{}]   // by this process; see copies.go
-	moves    *rate.Limiter                      // from a server that fails at once, since each takes new logins
+	cluster   string
+	data      string // the node's data folder
+	operator  bool   // whether the process is a command, and no node
+	db        *postgres.DB
+	bucket    *blobs.Bucket
+	bucketURL string
+	seen      witness
+	noted     notedMark
+	queue     queue
+	pace      pace
+	hurry     store.Hurry
+	tokens    *cache.Cache[string, store.Tokens] // by their version, if they are many
+	copied    *lru.Cache[copiedWork, struct{}]   // by this process; see copies.go
+	moves     *rate.Limiter                      // from a server that fails at once, since each takes new logins
 
 	commits, objects *monitor
 	commitTime       prometheus.Histogram
 }
 
 func openLedger(config *cluster.Config) (_ *ledger, err error) {
-	s := &ledger{cluster: config.Cluster, data: config.Data, operator: config.Role == cluster.Admin, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
+	s := &ledger{cluster: config.Cluster, data: config.Data, bucketURL: config.External.Blobs, operator: config.Role == cluster.Admin, moves: rate.NewLimiter(1, 3), tokens: cache.New[string, store.Tokens](1, lastPatience)}
 	if s.copied, err = lru.New[copiedWork, struct{}](rememberedCopies); err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func openLedger(config *cluster.Config) (_ *ledger, err error) {
 	return s, nil
 }
 
-// Close waits for the calls in progress, and closes the connections.
+// Close closes the connections.
 func (s *ledger) Close() {
 	s.db.Close()
 	s.bucket.Close()

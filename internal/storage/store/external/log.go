@@ -112,6 +112,7 @@ func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.D
 		jobsAreAsWritten := !jobs.anyGivenUp(segment) && slices.Equal(cancelled, jobs.cancelledIn(segment))
 		if t.Head == parent && !f.Stale() && jobsAreAsWritten {
 			t.append(segment, head, leaf, jobs)
+			t.Bucket = s.bucketURL
 			t.keepHeader(head.Number, link.Header)
 			t.Queue(dropDraft, body[:])
 			t.dropBatches(f.Batches)

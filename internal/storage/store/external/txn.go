@@ -28,6 +28,9 @@ type state struct {
 	// Server is the start of the server that made the last commit, in microseconds, which package postgres reads too. Since is the counter of its first.
 	Server, Since int64
 
+	// Bucket is the URL through which the last segment was stored, which a go-on compares with its own.
+	Bucket string `json:",omitempty"`
+
 	Head     store.Head
 	Time     time.Time // of the head's segment
 	Expired  store.Position

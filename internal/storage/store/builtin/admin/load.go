@@ -201,6 +201,9 @@ type indexed interface {
 
 func fill(ctx context.Context, config *cluster.Config, c *store.Contents, blobs store.Blobs, record incarnation.Record) error {
 	tier, err := cold.Open(config)
+	if tier != nil {
+		tier.Incarnation = record.ID
+	}
 	copied := archive.Copy{Dir: filepath.Join(config.Data, archive.Folder), From: blobs.Get, Tier: tier}
 	if backup, isIndexed := blobs.(indexed); isIndexed {
 		copied.Log = backup.FetchIndex

@@ -8,12 +8,13 @@ package archive
 //
 //  1. A store deletes a sound file only after it has itself read the pack back, and has synced the stub.
 //  2. A pack's name fixes its segments, since it ends in the last one's hash. So stores, and histories, that write one name write
-//     the same chain, and none needs a lock or a conditional write. If their packs differ, some segments are stored twice.
+//     the same chain, and none needs a lock. If their packs differ, some segments are stored twice.
 //  3. Only a read of an old body needs the bucket. A stub has all that recovery, the index and the transparency log take from a
 //     segment.
 //  4. The ledger knows nothing of tiers. Recoveries and incarnations treat a stub as they do a file.
 //  5. Only the bucket's own answer shows a loss, and a loss is a 503, never a 404.
-//  6. A store writes a pack only once a majority have confirmed its incarnation, after it has read what is there.
+//  6. A store writes a pack only once a majority have confirmed its incarnation, after it has read what is there. The write
+//     replaces only the version that the store has read (cold.Tier.Write).
 //  7. A store takes a stub that it can't follow only if no peer gives more, and is not sound while it knows of one (lost.go).
 //
 // Each store reads a random cold segment every few seconds, to notice a loss. It does not wait for a bucket that it knows to be
@@ -79,9 +80,6 @@ func upload(ctx context.Context, tier *cold.Tier, d store.Disposal, own []kept) 
 			return nil, err
 		}
 	}
-	if slices.EqualFunc(there, segments, bytes.Equal) {
-		return stubs, nil
-	}
 	return stubs, tier.Write(ctx, p, segments)
 }
 
@@ -94,14 +92,13 @@ func refillOthers(ctx context.Context, tier *cold.Tier, d store.Disposal, p cold
 			continue
 		}
 		there, err := tier.ReadPack(ctx, other)
-		changed := false
 		for _, k := range own {
 			data, _ := d.Thin(k.data)
 			if i := k.Number - other.First; i < uint64(len(there)) && store.SegmentHash(there[i]) == k.Hash && partsLeft(data) > partsLeft(there[i]) {
-				there[i], changed = data, true
+				there[i] = data
 			}
 		}
-		if changed {
+		if there != nil { // even if it is the same, so that no late write replaces it
 			err = tier.Write(ctx, other, there)
 		}
 		if err != nil && !errors.Is(err, store.ErrColdLost) {

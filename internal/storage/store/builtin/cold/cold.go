@@ -6,7 +6,9 @@ package cold
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +27,8 @@ import (
 type Tier struct {
 	// MayWrite, if it is set before any call, is asked just before each pack is written.
 	MayWrite func(context.Context) error
+	// Incarnation, if it is set before any call, gives the writer's, which ends the object of each pack that it writes.
+	Incarnation func() uint64
 
 	*source
 	hot time.Duration
@@ -79,15 +83,29 @@ func (t *Tier) Try(ctx context.Context) error {
 	return errors.Join(unread, unlisted)
 }
 
-// Write returns once the bucket has given back a pack of just these segments.
-func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
-	object := p.Encode(segments)
-	if t.MayWrite != nil {
-		if err := t.MayWrite(ctx); err != nil {
-			return err
-		}
+// stamp follows a pack's last segment, where no reader looks.
+func (t *Tier) stamp() []byte {
+	if t.Incarnation == nil {
+		return nil
 	}
-	if err := t.objects.Put(ctx, p.String(), object); err != nil {
+	return binary.BigEndian.AppendUint64(nil, t.Incarnation())
+}
+
+// Write returns once the bucket has given back a pack of just these segments. It writes nothing if this incarnation has written the same.
+//
+// A store may be paused just after MayWrite, and wake after a restore has undone the expiry that the store was applying. So the write names
+// the version that was there before MayWrite. A new incarnation gives other bytes to each pack that it takes on, so the bucket refuses that write.
+func (t *Tier) Write(ctx context.Context, p Pack, segments [][]byte) error {
+	object := append(p.Encode(segments), t.stamp()...)
+	var refusal error
+	isThere := false
+	err := t.objects.Rewrite(ctx, p.String(), func(there []byte) ([]byte, bool) {
+		if isThere = bytes.Equal(there, object); !isThere && t.MayWrite != nil {
+			refusal = t.MayWrite(ctx)
+		}
+		return object, !isThere && refusal == nil
+	})
+	if err := cmp.Or(refusal, err); err != nil || isThere {
 		return err
 	}
 	back, err := t.ReadPack(ctx, p)

@@ -75,6 +75,7 @@ func TestColdTier(t *testing.T) {
 		"a lost pack is given up":                        {3, aLostPackIsGivenUp},
 		"packs are thinned":                              {3, packsAreThinned},
 		"a store that was left out thins no pack":        {3, aStoreThatWasLeftOutThinsNoPack},
+		"a write on its way thins no restored pack":      {3, aWriteOnItsWayThinsNoRestoredPack},
 		"a pack that is too thin is reported":            {3, aPackThatIsTooThinIsReported},
 		"no disk from another history does harm":         {3, func(_ *testing.T, d coldDrill) { d.playRandomHistory() }},
 		"packs from before an erasure are thinned":       {1, packsFromBeforeAnErasureAreThinned},

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -139,6 +141,28 @@ func aStoreThatWasLeftOutThinsNoPack(t *testing.T, d coldDrill) {
 	}
 	if d.expectWaiting(); !hasRows() {
 		t.Error("it has thinned the restored pack")
+	}
+}
+
+// A store is paused just after a majority have confirmed its incarnation, and a restore then undoes the expiry that it was applying.
+func aWriteOnItsWayThinsNoRestoredPack(t *testing.T, d coldDrill) {
+	whole := must(d.client.EncodedSegment(d.ctx, d.decideIn(1, "a")))
+	d.awaitAllCold(d.all()...)
+	backup, pack := d.newBackup(), cold.Pack{First: 1, Last: store.BlobOf(1, whole)}
+	thin, _ := store.Disposal{Before: 2}.Thin(whole)
+	paused, isLeftOut := must(cold.Open(d.config("store-3"))), false
+	paused.MayWrite = func(context.Context) error {
+		if isLeftOut {
+			return errors.New("no majority confirms it")
+		}
+		isLeftOut = true
+		d.kill(d.all()...)
+		check(d.restore(backup, true, d.all()...))
+		return nil
+	}
+	err := paused.Write(d.ctx, pack, [][]byte{thin})
+	if there := must(paused.ReadPack(d.ctx, pack)); err == nil || !bytes.Equal(there[0], whole) {
+		t.Errorf("the write has thinned the restored pack, or has not failed: %v", err)
 	}
 }
 

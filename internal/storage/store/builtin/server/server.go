@@ -163,7 +163,7 @@ func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
 		return nil, err
 	}
 	if tier != nil { // A store that a restore has left out would give the shared packs the form of the history that was undone.
-		tier.MayWrite = s.peers.ConfirmOwn
+		tier.MayWrite, tier.Incarnation = s.peers.ConfirmOwn, func() uint64 { return s.peers.Incarnation().ID() }
 	}
 	if s.archive, err = archive.Open(filepath.Join(config.Data, archive.Folder), tier, log); err != nil {
 		return nil, err

@@ -168,9 +168,10 @@ func (b *Bucket) readTagged(ctx context.Context, name string) (_ []byte, etag st
 }
 
 // Rewrite replaces an object with what f makes of it, if that is a change. f is given nil for one that is missing or damaged.
-// The write names the version that it replaces, so one that arrives late undoes no later write, if the bucket honours If-Match.
+// The write names the version that it replaces, or that there is none. So one that arrives late undoes no later write, if the bucket honours such conditions.
 func (b *Bucket) Rewrite(ctx context.Context, name string, f func([]byte) (next []byte, changed bool)) error {
-	for refused := ""; ; {
+	var refused *string // the ETag that the last write named, which is empty for a missing object
+	for {
 		data, etag, err := b.readTagged(ctx, name)
 		if errors.Is(err, ErrNoAnswer) {
 			return err
@@ -179,15 +180,21 @@ func (b *Bucket) Rewrite(ctx context.Context, name string, f func([]byte) (next 
 		if !changed {
 			return nil
 		}
-		if etag == "" || etag == refused { // in which case the bucket does not understand the condition
-			return b.Put(ctx, name, next)
-		}
 		var options minio.PutObjectOptions
-		options.SetMatchETag(etag)
-		if err := b.put(ctx, name, next, options); !errors.Is(err, ErrExists) && !errors.Is(err, store.ErrNotFound) {
+		switch {
+		case refused != nil && *refused == etag: // so the bucket does not understand the condition
+			return b.Put(ctx, name, next)
+		case etag == "":
+			options.SetMatchETagExcept("*")
+		default:
+			options.SetMatchETag(etag)
+		}
+		err = b.put(ctx, name, next, options)
+		response, _ := errors.AsType[minio.ErrorResponse](err)
+		if !errors.Is(err, ErrExists) && !errors.Is(err, store.ErrNotFound) && response.StatusCode != http.StatusNotImplemented {
 			return err
 		}
-		refused = etag
+		refused = &etag
 	}
 }
 
