@@ -51,8 +51,15 @@ func Open(url string, trust Trust) (_ *DB, err error) {
 	return db, err
 }
 
-// Close waits for the calls in progress, and closes the connections.
-func (db *DB) Close() { db.Pool.Close() }
+// Close closes the connections. It waits only a moment for them, since a silent server would otherwise hold up a node's exit.
+func (db *DB) Close() {
+	closed := make(chan struct{})
+	go func() { defer close(closed); db.Pool.Close() }()
+	select {
+	case <-closed:
+	case <-time.After(time.Second):
+	}
+}
 
 // connect is Connect to the first host that can write, from the one whose turn it is.
 func (db *DB) connect(ctx context.Context) (*pgx.Conn, error) {
@@ -133,6 +140,7 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	}
 	config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
 		rotateHosts(&c.Config, turn.Load())
+		awaitCancels(&c.Config)
 		return nil
 	}
 	return pgxpool.NewWithConfig(context.Background(), config)
