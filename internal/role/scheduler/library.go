@@ -243,7 +243,7 @@ func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.Fi
 	if err == nil {
 		rest, err = l.files.From(ctx, compiled, ref.Offset)
 	}
-	if errors.Is(err, store.ErrNotFound) {
+	if errors.Is(err, store.ErrNotFound) || store.IsLoss(err) {
 		return &proverapi.FilePiece{}, nil // for the prover to report, as it would any bad file
 	} else if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package external_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -192,5 +193,17 @@ func TestFsckPassesAVersionThatIsRetiredMeanwhile(t *testing.T) {
 	}))
 	if problems := must(overtaken.LostFiles(ctx)); problems != nil {
 		t.Error(problems)
+	}
+}
+
+// The caller may hold a turn that the readers of whole files wait for.
+func TestADamagedFileIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	config, ctx, dir := found(t, shared.Primary), timeLimit(t, hang/4), t.TempDir()
+	check(os.CopyFS(dir, fstest.MapFS{config.Cluster + "/" + blobs.FileName(store.Digest{1}, store.ManifestFile): {Data: []byte("damaged")}}))
+	check(objects.Upload(ctx, dir))
+	_, err := open(t, config).File(ctx, store.Digest{1}, store.ManifestFile)
+	if !store.IsLoss(err) || !errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrNotFound) || ctx.Err() != nil {
+		t.Errorf("the read ends with %v, and its context with %v", err, ctx.Err())
 	}
 }

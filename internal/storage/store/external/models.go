@@ -1,6 +1,7 @@
 package external
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 )
 
 // models are the calls about files, cached values and the catalog.
@@ -28,9 +31,16 @@ func (s *models) PutFile(ctx context.Context, model store.Digest, name string, d
 	return retry(ctx, func() error { return s.bucket.Put(ctx, blobs.FileName(model, name), data) })
 }
 
+// File does not wait for a damaged file to be mended, since the caller may hold a turn that the readers of whole files need.
 func (s *models) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
-	err := retry(ctx, func() (err error) { data, err = s.readFile(ctx, blobs.FileName(model, name)); return err })
-	return data, err
+	var damage error
+	err := retry(ctx, func() (err error) {
+		if data, err = s.readFile(ctx, blobs.FileName(model, name)); errors.Is(err, bucket.ErrDamaged) {
+			damage, err = store.Unavailable(&rpc.Error{Code: store.MissingCode, Message: err.Error()}), nil
+		}
+		return err
+	})
+	return data, cmp.Or(damage, err)
 }
 
 func (s *models) HasFiles(ctx context.Context, model store.Digest, life store.Life) (bool, error) {
