@@ -77,7 +77,7 @@ At the full peak a lost region gave **6.5 s**, with 0.09% of the live calls refu
 **Holds.** The upgrade with one stop, ended jobs in the log, one record of a loss, the locked backup, and a restore that serves first. The first result comes 16 to 20 s after a restore of 100 million, which puts 100 billion at 33 to 45 minutes.
 A newcomer repeated the drill from the guide, and all 3,156 results passed an audit against an earlier checkpoint.
 
-**Falls short.** **The admin's log gave way**, so AC18 is open, and its cure now needs a new format. Real S3, and the backup's lag under a real peak, have not been run. [HS4](bugs/HS4-a-lost-database-forgets-its-drafts.md) is new: after PostgreSQL has lost commits, some ciphertext may outlast an erasure, though its keys don't.
+**Falls short.** **The admin's log gave way**, so AC18 is open, and its cure now needs a new format. Real S3, and the backup's lag under a real peak, have not been run. [HS4](bugs/fixed/HS4-a-lost-database-forgets-its-drafts.md) is new: after PostgreSQL has lost commits, some ciphertext may outlast an erasure, though its keys don't.
 
 ## The release's checks
 

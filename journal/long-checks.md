@@ -26,7 +26,7 @@ Several parts always shared those cores, and the rest of the machine was full. S
 
 None lost a result, or gave an ID two outcomes.
 
-- Seed 7088 found [HS4](bugs/HS4-a-lost-database-forgets-its-drafts.md), which is open: after a lost database, some ciphertext stays in the bucket without its keys.
+- Seed 7088 found [HS4](bugs/fixed/HS4-a-lost-database-forgets-its-drafts.md), which is open: after a lost database, some ciphertext stays in the bucket without its keys.
 - Seed 7172 was a fault of the model. A job was given up, the cluster went on from a database that lacked the job, and then from one that had its record. The job rightly got 410 again, but the model had forgotten it. The model now takes such jobs from the snapshot, and the seed passes.
 
 ## The reproductions

@@ -13,15 +13,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
-	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
-	"github.com/sliceproof/sliceproof/internal/storage/store/sweep"
 )
 
 const (
@@ -159,17 +156,6 @@ func (s *ledger) copyAllOpen(ctx context.Context) error {
 	return s.writeCopies(ctx, seen.Incarnation.Counter, seen.Head, requests, jobs)
 }
 
-// keepSweepingCopies makes a pass now and then, until ctx ends.
-func (s *ledger) keepSweepingCopies(ctx context.Context) {
-	for process.Sleep(ctx, sweep.Period) {
-		pass, cancel := context.WithTimeout(ctx, 10*time.Minute)
-		if err := s.sweepCopies(pass); err != nil && ctx.Err() == nil {
-			s.objects.log.Warn("can't delete the copies of work that has ended", "error", err)
-		}
-		cancel()
-	}
-}
-
 // sweepCopies lists the copies before it reads the database, which therefore knows of all their work.
 func (s *ledger) sweepCopies(ctx context.Context) error {
 	names, err := s.bucket.ListCopies(ctx)
@@ -177,20 +163,12 @@ func (s *ledger) sweepCopies(ctx context.Context) error {
 		return err
 	}
 	var requests, jobs []int64
-	var seen state
-	err = patiently(ctx, func(ctx context.Context) (err error) {
-		seen, err = s.durableSnapshot(ctx, nil, readValue(&requests, `SELECT ARRAY(SELECT sequence FROM open_requests ORDER BY 1)`),
-			readValue(&jobs, `SELECT ARRAY(SELECT number FROM jobs WHERE open ORDER BY 1)`))
-		if err == nil {
-			err = s.ensureMarker(ctx, seen.Head)
-		}
-		return err
-	})
+	seen, err := s.markedSnapshot(ctx, readValue(&requests, `SELECT ARRAY(SELECT sequence FROM open_requests ORDER BY 1)`),
+		readValue(&jobs, `SELECT ARRAY(SELECT number FROM jobs WHERE open ORDER BY 1)`))
 	if err != nil {
 		return err
 	}
-	deleting, ctx := errgroup.WithContext(ctx)
-	deleting.SetLimit(readAtOnce)
+	var ended []string
 	for _, name := range names {
 		open := requests
 		if name.IsJob {
@@ -200,8 +178,8 @@ func (s *ledger) sweepCopies(ctx context.Context) error {
 		hasOpenWork := next < len(open) && open[next] <= name.Last
 		isDecided := name.Incarnation == seen.Incarnation.Counter && name.Head < seen.Head.Number && !hasOpenWork
 		if isDecided || name.Incarnation < seen.Incarnation.Counter {
-			deleting.Go(func() error { return s.bucket.Delete(ctx, name.String()) })
+			ended = append(ended, name.String())
 		}
 	}
-	return deleting.Wait()
+	return s.deleteAll(ctx, ended)
 }

@@ -117,7 +117,7 @@ func TestAFinishedJobStaysCancelled(t *testing.T) {
 		must(s.CancelJob(ctx, j.Key, j.Accepted))
 		decideLines(t, s, j, 10, 2)
 		for range 2 {
-			check(s.SweepCopies(ctx))
+			check(s.Sweep(ctx))
 			loseDatabase()
 			s = open(t, config)
 			if got := must(s.ListJobs(ctx, j.Key.Tenant, 0, 9)); len(got) != 1 || !got[0].Cancelled || got[0].Lost || got[0].Done != 2 {
@@ -164,7 +164,7 @@ func TestOnlyOpenWorkKeepsItsCopy(t *testing.T) {
 	decide(t, s, v, 1)
 	decideLines(t, s, acceptJob(t, s, "quick-job", v, 1), 10, 1)
 	for range 2 { // the second time, in a new incarnation
-		check(s.SweepCopies(ctx))
+		check(s.Sweep(ctx))
 		if all, slow := objectsWith(t, config, copies, ""), objectsWith(t, config, copies, "slow"); len(all) != 2 || len(slow) != 2 {
 			t.Fatalf("the copies are %q, of which %q have open work", all, slow)
 		}

@@ -2,10 +2,15 @@ package external
 
 // A body is written before its segment is committed, and a failure can come between the two. No head leads to such a draft, so
 // each body has a row of the table drafts until it is committed. A draft is thinned as a segment is, and never deleted: the row
-// of a database that came back old may name a body that was committed after all.
+// of a database that came back old may name a body that was committed after all. Each row has an object in the bucket too,
+// from which a repair makes the row again.
 
 import (
+	"bytes"
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
@@ -14,11 +19,52 @@ import (
 const dropDraft = `DELETE FROM drafts WHERE body = $1`
 
 func (s *outcomes) writeDraft(ctx context.Context, hash store.Digest, body []byte, p store.Period) error {
-	err := s.transact(ctx, func(t *txn) { t.Queue(`INSERT INTO drafts VALUES ($1, $2) ON CONFLICT DO NOTHING`, hash[:], p.Time) })
+	draft := blobs.Draft{Body: hash, Period: p.Time}
+	if err := s.transact(ctx, func(t *txn) { t.putDraft(draft) }); err != nil {
+		return err
+	}
+	var writing errgroup.Group
+	for name, data := range map[string][]byte{draft.String(): nil, blobs.BodyName(hash): body} {
+		writing.Go(func() error { return retry(ctx, func() error { return s.bucket.Put(ctx, name, data) }) })
+	}
+	return writing.Wait()
+}
+
+func (t *txn) putDraft(d blobs.Draft) {
+	t.Queue(`INSERT INTO drafts VALUES ($1, $2) ON CONFLICT DO NOTHING`, d.Body[:], d.Period)
+}
+
+// recoverDrafts gives the database the rows that it has lost.
+func (r *repair) recoverDrafts(ctx context.Context) error {
+	drafts, err := r.bucket.ListDrafts(ctx)
 	if err != nil {
 		return err
 	}
-	return retry(ctx, func() error { return s.bucket.Put(ctx, blobs.BodyName(hash), body) })
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		for _, d := range drafts {
+			t.putDraft(d)
+		}
+		return nil
+	})
+}
+
+// sweepDrafts deletes the objects whose rows are gone. It lists the objects first, since a row is written before its object.
+func (s *ledger) sweepDrafts(ctx context.Context) error {
+	drafts, err := s.bucket.ListDrafts(ctx)
+	if err != nil || len(drafts) == 0 {
+		return err
+	}
+	var bodies [][]byte
+	if _, err := s.markedSnapshot(ctx, readValue(&bodies, `SELECT ARRAY(SELECT body FROM drafts ORDER BY 1)`)); err != nil {
+		return err
+	}
+	var ended []string
+	for _, d := range drafts {
+		if _, hasRow := slices.BinarySearchFunc(bodies, d.Body[:], bytes.Compare); !hasRow {
+			ended = append(ended, d.String())
+		}
+	}
+	return s.deleteAll(ctx, ended)
 }
 
 // thinDraft takes one that has lost keys, and reports whether there was any.

@@ -1,9 +1,14 @@
 package external
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // DropConnections does what 15 idle seconds do, as while a large model is copied.
 func (s *Store) DropConnections() { s.db.Pool.Reset() }
 
-// SweepCopies makes one of Maintain's passes.
-func (s *Store) SweepCopies(ctx context.Context) error { return s.sweepCopies(ctx) }
+// Sweep makes one of keepSweeping's passes.
+func (s *Store) Sweep(ctx context.Context) error {
+	return errors.Join(s.sweepCopies(ctx), s.sweepDrafts(ctx))
+}

@@ -58,6 +58,6 @@ func (s *Store) Maintain(ctx context.Context) {
 	counting.Go(func() { s.keepThin(ctx) })
 	counting.Go(func() { s.sweepWeights(ctx) })
 	counting.Go(func() { s.copyRestrictions(ctx) })
-	counting.Go(func() { s.keepSweepingCopies(ctx) })
+	counting.Go(func() { s.keepSweeping(ctx) })
 	s.sweepPieces(ctx)
 }

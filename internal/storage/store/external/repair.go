@@ -147,7 +147,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 // The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	if err := r.hastily(ctx, r.dropExpired, r.loseJobs, r.recoverVersions, r.dropStale, r.recoverRestrictions); err != nil {
+	if err := r.hastily(ctx, r.dropExpired, r.loseJobs, r.recoverVersions, r.dropStale, r.recoverDrafts, r.recoverRestrictions); err != nil {
 		return err
 	}
 	counter, err := r.bucket.LastIncarnation(ctx)

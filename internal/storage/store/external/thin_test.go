@@ -19,7 +19,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/bucket"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // acceptIn accepts a request in a period, and returns its result.
@@ -81,13 +80,16 @@ func TestABodyThatWasNeverCommittedIsThinnedToo(t *testing.T) {
 }
 
 func TestABodyThatWasNeverCommittedIsThinnedAfterTheDatabaseIsLost(t *testing.T) {
-	knownbug.Expect(t, "HS4")
+	t.Parallel()
 	config, ctx := found(t, shared.Primary), t.Context()
 	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster, bucket.Once))
 	f := acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)
 	must(s.Finish(ctx, f))
 	f.Seed[0]++
 	must(s.Finish(ctx, f))
+	if check(s.Sweep(ctx)); len(objectsWith(t, config, "pieces/drafts/", "")) != 1 {
+		t.Error("the body that was committed still counts as a draft, or the other does not")
+	}
 	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
 	s = open(t, config)
 	must(s.GoOn(ctx))
@@ -193,4 +195,22 @@ func TestAnObjectThatIsPutBackIsThinnedAgain(t *testing.T) {
 	}
 	check(objects.Put(ctx, name, whole))
 	maintainUntil(t, s, gone)
+}
+
+// PostgreSQL refuses to delete from a published table whose rows it can't name to the subscribers.
+func TestAPublicationOfAllTablesStopsNoDeletion(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	admin := must(pgx.Connect(ctx, shared.Primary.AdminURL(config.Cluster)))
+	defer admin.Close(ctx)
+	must(admin.Exec(ctx, `CREATE PUBLICATION everything FOR ALL TABLES`))
+	rows := must(admin.Query(ctx, `SELECT tablename FROM pg_tables WHERE schemaname = 'sliceproof'`))
+	for _, table := range must(pgx.CollectRows(rows, pgx.RowTo[string])) {
+		if _, err := admin.Exec(ctx, `DELETE FROM sliceproof.`+table+` WHERE false`); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s := open(t, config)
+	must(s.Finish(ctx, acceptIn(t, s, storetest.Activate(ctx, s, "v1"), 1, 10)))
+	expireAll(t, s)
 }
