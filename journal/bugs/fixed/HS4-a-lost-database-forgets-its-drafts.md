@@ -17,7 +17,7 @@
 | Copy the rows that linger into the bucket | It misses the bodies that are being written when the database is lost |
 | Keep each draft's record in the bucket, in place of the table | This removes the cause, and is the one to build. It adds two calls to the bucket for each segment, one of them before an in-line answer, and needs a migration. It was too late in 0.3.0 to time that |
 
-**Fix, in 0.3.1.** Each draft has an empty object under `pieces/drafts/`, written beside its body, and a go-on or restore makes the rows again from those. A sweep deletes the objects whose rows are gone.
+**Fix, in 0.3.1.** Each draft has an empty object under `pieces/drafts/`, written beside its body, and a go-on or restore makes the rows again from those. A sweep deletes the objects whose rows are gone, and moves those of abandoned drafts to `drafts/`. A first version left them under `pieces/`, which `test/jobs` demands to be empty once work has ended.
 The table stays, since its row comes before the body at less cost than an object could. So a draft is missed only if its object never arrived, and the database then lost its row too.
 
 **Test.** `TestABodyThatWasNeverCommittedIsThinnedAfterTheDatabaseIsLost` was marked as failing, and passes.

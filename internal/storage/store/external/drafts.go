@@ -7,6 +7,7 @@ package external
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -24,7 +25,7 @@ func (s *outcomes) writeDraft(ctx context.Context, hash store.Digest, body []byt
 		return err
 	}
 	var writing errgroup.Group
-	for name, data := range map[string][]byte{draft.String(): nil, blobs.BodyName(hash): body} {
+	for name, data := range map[string][]byte{draft.In(blobs.NewDrafts): nil, blobs.BodyName(hash): body} {
 		writing.Go(func() error { return retry(ctx, func() error { return s.bucket.Put(ctx, name, data) }) })
 	}
 	return writing.Wait()
@@ -36,35 +37,45 @@ func (t *txn) putDraft(d blobs.Draft) {
 
 // recoverDrafts gives the database the rows that it has lost.
 func (r *repair) recoverDrafts(ctx context.Context) error {
-	drafts, err := r.bucket.ListDrafts(ctx)
-	if err != nil {
+	drafts, unlisted := r.bucket.ListDrafts(ctx, blobs.NewDrafts) // first, since an object may be moving to the other folder
+	abandoned, err := r.bucket.ListDrafts(ctx, blobs.AbandonedDrafts)
+	if err := cmp.Or(unlisted, err); err != nil {
 		return err
 	}
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
-		for _, d := range drafts {
+		for _, d := range append(drafts, abandoned...) {
 			t.putDraft(d)
 		}
 		return nil
 	})
 }
 
-// sweepDrafts deletes the objects whose rows are gone. It lists the objects first, since a row is written before its object.
-func (s *ledger) sweepDrafts(ctx context.Context) error {
-	drafts, err := s.bucket.ListDrafts(ctx)
+// sweepDrafts deletes the new drafts' objects whose rows are gone. It lists the objects first, since a row is written before its object.
+// It returns the other drafts, and takes those for abandoned that the pass before had returned too.
+func (s *ledger) sweepDrafts(ctx context.Context, before []blobs.Draft) (uncommitted []blobs.Draft, _ error) {
+	drafts, err := s.bucket.ListDrafts(ctx, blobs.NewDrafts)
 	if err != nil || len(drafts) == 0 {
-		return err
+		return nil, err
 	}
 	var bodies [][]byte
 	if _, err := s.markedSnapshot(ctx, readValue(&bodies, `SELECT ARRAY(SELECT body FROM drafts ORDER BY 1)`)); err != nil {
-		return err
+		return nil, err
 	}
 	var ended []string
 	for _, d := range drafts {
-		if _, hasRow := slices.BinarySearchFunc(bodies, d.Body[:], bytes.Compare); !hasRow {
-			ended = append(ended, d.String())
+		_, hasRow := slices.BinarySearchFunc(bodies, d.Body[:], bytes.Compare)
+		if hasRow && !slices.Contains(before, d) {
+			uncommitted = append(uncommitted, d)
+			continue
 		}
+		if hasRow {
+			if err := s.bucket.Put(ctx, d.In(blobs.AbandonedDrafts), nil); err != nil {
+				return nil, err
+			}
+		}
+		ended = append(ended, d.In(blobs.NewDrafts))
 	}
-	return s.deleteAll(ctx, ended)
+	return uncommitted, s.deleteAll(ctx, ended)
 }
 
 // thinDraft takes one that has lost keys, and reports whether there was any.

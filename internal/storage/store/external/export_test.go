@@ -8,7 +8,9 @@ import (
 // DropConnections does what 15 idle seconds do, as while a large model is copied.
 func (s *Store) DropConnections() { s.db.Pool.Reset() }
 
-// Sweep makes one of keepSweeping's passes.
+// Sweep does what two of keepSweeping's passes do.
 func (s *Store) Sweep(ctx context.Context) error {
-	return errors.Join(s.sweepCopies(ctx), s.sweepDrafts(ctx))
+	drafts, first := s.sweepDrafts(ctx, nil)
+	_, second := s.sweepDrafts(ctx, drafts)
+	return errors.Join(first, second, s.sweepCopies(ctx))
 }

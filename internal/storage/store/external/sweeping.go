@@ -10,14 +10,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/sweep"
 )
 
 // keepSweeping makes a pass now and then, until ctx ends.
 func (s *ledger) keepSweeping(ctx context.Context) {
+	var drafts []blobs.Draft
 	for process.Sleep(ctx, sweep.Period) {
 		pass, cancel := context.WithTimeout(ctx, 10*time.Minute)
-		if err := errors.Join(s.sweepCopies(pass), s.sweepDrafts(pass)); err != nil && ctx.Err() == nil {
+		var err error
+		drafts, err = s.sweepDrafts(pass, drafts)
+		if err = errors.Join(err, s.sweepCopies(pass)); err != nil && ctx.Err() == nil {
 			s.objects.log.Warn("can't delete the records of work that has ended", "error", err)
 		}
 		cancel()

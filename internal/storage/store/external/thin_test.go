@@ -87,7 +87,7 @@ func TestABodyThatWasNeverCommittedIsThinnedAfterTheDatabaseIsLost(t *testing.T)
 	must(s.Finish(ctx, f))
 	f.Seed[0]++
 	must(s.Finish(ctx, f))
-	if check(s.Sweep(ctx)); len(objectsWith(t, config, "pieces/drafts/", "")) != 1 {
+	if check(s.Sweep(ctx)); len(objectsWith(t, config, blobs.AbandonedDrafts, "")) != 1 || objectsWith(t, config, blobs.PieceFolder, "") != nil {
 		t.Error("the body that was committed still counts as a draft, or the other does not")
 	}
 	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
