@@ -325,7 +325,7 @@ No script checks promise 109, nor that an old master key reads nothing later.
 ## `make check`, before the release of 0.2.0
 
 An independent tester ran these parts between 0570f8ac and ce11f12c, up to twenty runs at once, on a machine whose cores were mostly under 5% idle. A run had about one core, where it asks for eight.
-So a run that broke only a limit of time counts as **not judged**. No run found a wrong score, a second outcome or a lost request. They found [R1](bugs/fixed/R1-a-gateway-stayed-down-after-a-failover.md), [R2](bugs/R2-a-lost-job-hid-its-results.md) and [R3](bugs/fixed/R3-fsck-reported-damage-that-was-none.md).
+So a run that broke only a limit of time counts as **not judged**. No run found a wrong score, a second outcome or a lost request. They found [R1](bugs/fixed/R1-a-gateway-stayed-down-after-a-failover.md), [R2](bugs/fixed/R2-a-lost-job-hid-its-results.md) and [R3](bugs/fixed/R3-fsck-reported-damage-that-was-none.md).
 
 | Run | Result |
 |---|---|
