@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -197,4 +198,36 @@ func TestNotesKeepTheirTargetBesideABusyVersion(t *testing.T) {
 		s.send(5, step)
 	}
 	s.expectAllOnTarget()
+}
+
+// A receipt names its batch's class of length, so that must be the class of one of its own tenant's requests.
+func TestNoTenantRidesInTheClassOfAnother(t *testing.T) {
+	t.Parallel()
+	s := newNotes(t, 12, noteLengths...)
+	const curious = 7
+	shortest, seen, rode := s.models[len(s.models)-1], 0, 0
+	for range 2000 {
+		for range s.arrivals(5) {
+			s.submit(curious, shortest)
+		}
+		s.send(2.5, 100*time.Millisecond)
+		for _, b := range s.recorded {
+			for _, key := range b.Members {
+				r, open := s.open[key]
+				switch rides := open && r.Model != s.models[0].lengthOf(b).digest; {
+				case key.Tenant != strconv.Itoa(curious):
+					if rides {
+						rode++
+					}
+				case rides:
+					t.Fatal("a tenant whose notes are all short is in a longer batch")
+				default:
+					seen++
+				}
+			}
+		}
+	}
+	if s.expectOnTime(); seen == 0 || rode == 0 {
+		t.Errorf("we saw %d of the short notes in batches, and %d notes ride with their own tenant's", seen, rode)
+	}
 }
