@@ -62,13 +62,20 @@ func cutsFor(card *receipt.Card) (candidates [][]int) {
 	return candidates
 }
 
-// keyBytes allows for the largest slice's constants, and for the matrix that is filled from them.
+// A key that would take over mostWholeKey bytes is made a part at a time.
+const mostWholeKey = 512 << 20
+
+// keyBytes allows for the largest slice's constants, of two bytes each, and for making their root.
 func (d *draft) keyBytes() (most int64) {
 	for _, p := range d.plans {
 		for node := range p.Slices {
 			key := class{p, p.Classes[0]}.sliceKey(node)
 			for _, layout := range key.KeyLayouts(key.KeyOpening.LogRows) {
-				most = max(most, 2*4*int64(layout.Columns)<<layout.LogRows)
+				making := layout.KeptBytes(key.KeyOpening)
+				if making > mostWholeKey {
+					making = layout.RootBytes(key.KeyOpening)
+				}
+				most = max(most, making+2*int64(layout.Columns)<<layout.LogRows)
 			}
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/ml/model/programs"
+	"github.com/sliceproof/sliceproof/internal/proof/lower"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -32,5 +34,33 @@ func TestACardIsEnoughToCompileItsManifestAgain(t *testing.T) {
 				t.Error("with no room for a key:", err)
 			}
 		})
+	}
+}
+
+func TestAKeyMadeInPartsHasTheSameRoot(t *testing.T) {
+	t.Parallel()
+	for _, m := range []*model.Model{generate(synth.Spec{Inputs: 40, Width: 200, Layers: 5, Outputs: 3}), programs.Lines(1, 2, 4)} {
+		d := must(newDraft(t.Context(), m, []int{2}, sizeClasses[:3]))
+		must(d.finish(t.Context(), nil))
+		p, compiler := d.plans[len(d.plans)-1], lower.NewCompiler(m)
+		for _, c := range p.Classes {
+			for node := range p.Slices {
+				program, key := must(p.program(compiler, node, c.Rows)), c.Keys[node]
+				if hash.Bytes(program.ConstantsRoot(key.KeyOpening, program.Constants())) != key.Root {
+					t.Errorf("slice %d has another root, for %d rows", node, c.Rows)
+				}
+			}
+		}
+	}
+}
+
+// The coarsest cut that a prover's task could hold has the largest keys.
+func TestASealersUsualHeapHasRoomForEveryKeyOfACoarseCut(t *testing.T) {
+	t.Parallel()
+	m := generate(synth.Spec{Inputs: 256, Width: 1024, Layers: 64, Outputs: 1})
+	d := must(newDraft(t.Context(), m, []int{2}, sizeClasses[:1]))
+	task := class{d.plans[0], d.plans[0].Classes[0]}.memory()
+	if need := d.keyBytes(); float64(need)/float64(task)*maxTaskMemory > 2<<30 {
+		t.Errorf("a key takes %d MiB to make, for a task of %d", need>>20, task>>20)
 	}
 }
