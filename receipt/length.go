@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -192,9 +193,30 @@ func VaryingExts(codes int) int {
 }
 
 // VaryingIV is the hash's state once it has absorbed the zeros that follow so many codes, of the longest request's.
+// It is remembered, or the shortest request would cost as much as the longest.
 func VaryingIV(longest, codes int) hash.Digest {
-	return hash.Sum(hash.IV(hash.VaryingInput, longest), make([]field.Ext, VaryingExts(longest)-VaryingExts(codes))...)
+	key := [2]int{longest, codes}
+	varyingIVs.Lock()
+	iv := varyingIVs.known[key]
+	if iv == nil {
+		if len(varyingIVs.known) >= mostVaryingIVs {
+			clear(varyingIVs.known)
+		}
+		iv = sync.OnceValue(func() hash.Digest {
+			return hash.Sum(hash.IV(hash.VaryingInput, longest), make([]field.Ext, VaryingExts(longest)-VaryingExts(codes))...)
+		})
+		varyingIVs.known[key] = iv
+	}
+	varyingIVs.Unlock()
+	return iv()
 }
+
+const mostVaryingIVs = 1 << 13 // the classes of a thousand versions
+
+var varyingIVs = struct {
+	sync.Mutex
+	known map[[2]int]func() hash.Digest
+}{known: map[[2]int]func() hash.Digest{}}
 
 // iv and exts are the hash of the input commitment, for a claim that is padded to so many codes.
 func (c Claim) iv(codes int) hash.Digest {

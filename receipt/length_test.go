@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -130,5 +131,17 @@ func TestBadVaryingCards(t *testing.T) {
 		if err := check(c.change); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v; want %q", name, err, c.want)
 		}
+	}
+}
+
+func TestAShortClaimDoesNotPayForTheLongest(t *testing.T) {
+	claim := Claim{Codes: make([]byte, 48), Longest: 1 << 22}
+	first := claim.Commitment()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	again := claim.Commitment()
+	runtime.ReadMemStats(&after)
+	if taken := after.TotalAlloc - before.TotalAlloc; again != first || taken > 1<<20 {
+		t.Errorf("its commitment took %d bytes the second time, and was %v after %v", taken, again, first)
 	}
 }

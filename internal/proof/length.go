@@ -69,13 +69,7 @@ func (p *plan) inputCommitment(m *machine.Machine, raw machine.Digest, codes []m
 		codes = append(codes, m.Const(field.Ext{}))
 	}
 	slices.Reverse(codes)
-	return m.Sum(p.zeros(), append(codes, raw[:]...)...)
-}
-
-// zeros is the state of the input commitment's hash after the zeros that follow the plan's codes.
-func (p *plan) zeros() hash.Digest {
-	p.afterZeros.Do(func() { p.iv = receipt.VaryingIV(p.Longest, p.Widths[p.Fed[0]]) })
-	return p.iv
+	return m.Sum(receipt.VaryingIV(p.Longest, width), append(codes, raw[:]...)...)
 }
 
 // cutLike cuts a program where the model's longest is cut, if they have the same ops. Their slices then have the same weights,
