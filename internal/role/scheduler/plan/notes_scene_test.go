@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var encoderLengths = []int{512, 384, 256, 192, 128, 64, 32, 16}
@@ -84,14 +85,26 @@ func TestLiveNotesGoBeforeAFloodOfFiles(t *testing.T) {
 	for _, slower := range []float64{1, 2} {
 		t.Run(fmt.Sprint(slower), func(t *testing.T) {
 			t.Parallel()
-			s := newNotesScene(t, 1, slower)
-			s.serve(10*time.Second, s.offer(2.5, 0))
-			s.serve(90*time.Second, s.offer(2.5, 40))
-			s.mustKeep(1)
-			live := s.waits(func(k kind) bool { return k.model >= inLineModels && k.class == service.Live })
-			if t.Log(live, s.waitsOf(service.Standard)); s.liveBusy > 0 || live.p99 > 12.5 || s.filesTaken < 10 {
-				t.Errorf("%d live notes were refused, and %d files were taken: %v", s.liveBusy, s.filesTaken, live)
-			}
+			floodOfFiles(t, 1, slower)
 		})
+	}
+}
+
+func TestLiveNotesGoBeforeEveryFloodOfFiles(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KNO32")
+	for seed := uint64(2); seed <= 8 && !t.Failed(); seed++ {
+		floodOfFiles(t, seed, 2)
+	}
+}
+
+func floodOfFiles(t *testing.T, seed uint64, slower float64) {
+	s := newNotesScene(t, seed, slower)
+	s.serve(10*time.Second, s.offer(2.5, 0))
+	s.serve(90*time.Second, s.offer(2.5, 40))
+	s.mustKeep(1)
+	live := s.waits(func(k kind) bool { return k.model >= inLineModels && k.class == service.Live })
+	if t.Log(live, s.waitsOf(service.Standard)); s.liveBusy > 0 || live.p99 > 12.5 || s.filesTaken < 10 {
+		t.Errorf("%d live notes were refused, and %d files were taken: %v", s.liveBusy, s.filesTaken, live)
 	}
 }

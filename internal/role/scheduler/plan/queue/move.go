@@ -5,34 +5,15 @@ import (
 	"time"
 )
 
-// Tenants is a set of them.
-type Tenants map[string]bool
-
-// Tenants returns those who have a request waiting in the lanes from first to last.
-func (q *Queue) Tenants(first, last Lane) Tenants {
-	tenants := Tenants{}
-	for l := first; l <= last; l++ {
-		for _, r := range q.lanes[l].requests {
-			tenants[r.Key.Tenant] = true
-		}
-	}
-	return tenants
-}
-
-// AreAllOf reports whether every waiting request is of one of some tenants.
-func (w *Waiting) AreAllOf(tenants Tenants) bool {
-	return !slices.ContainsFunc(w.requests, func(r *request) bool { return !tenants[r.Key.Tenant] })
-}
-
-// Move has up to n of some tenants' requests that wait in one version's lane wait in another's, which can prove them too. It passes
-// over those that are due before some time. The requests keep their places in line, and count against their tenants as before.
-func (t *Table) Move(now time.Time, from, to [32]byte, lane Lane, of Tenants, n int, notBefore time.Time) {
+// Move has up to n of the requests that wait in one version's lane wait in another's, which can prove them too. It passes over
+// those that are due before some time. The requests keep their places in line, and count against their tenants as before.
+func (t *Table) Move(now time.Time, from, to [32]byte, lane Lane, n int, notBefore time.Time) {
 	w, moved := t.queues[from].Lane(lane), 0
 	for _, r := range w.requests {
 		if moved >= n {
 			break
 		}
-		if of[r.Key.Tenant] && !r.Due.Before(notBefore) {
+		if !r.Due.Before(notBefore) {
 			t.move(now, r, to)
 			moved++
 		}
