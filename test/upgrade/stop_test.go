@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -166,7 +165,10 @@ func upgradeUnderLoad(t *testing.T, release, storage string) {
 	if release != "0.3.0" { // whose open work outlasts the stop
 		c.drain()
 	}
-	successor := cmp.Or(upgrade(t, n, e2e.Binary()).Commitments[old], old)
+	successor := upgrade(t, n, e2e.Binary()).Commitments[old]
+	if release == "0.3.0" { // whose versions keep their commitments
+		successor = old
+	}
 	c.awaitScores()
 	models := old + "," + successor + "," + publish(t, n, "other", 2)
 	stop()

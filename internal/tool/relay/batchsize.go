@@ -26,11 +26,13 @@ func (b *batchSize) records() int {
 	return min(max(b.bytes/each, 1), maxRecords)
 }
 
-func (b *batchSize) sawResult(size int) { b.largestResult = max(b.largestResult, size) }
-
-// wrote is told of each transaction, whether or not it was committed.
-func (b *batchSize) wrote(bytes int, took time.Duration) {
-	if took > slowWrite {
+// ended is told of each transaction, whether or not it was committed. Results that went to a webhook count too.
+func (b *batchSize) ended(endings []ending, written int, took time.Duration) {
+	bytes := 0
+	for _, e := range endings {
+		bytes, b.largestResult = bytes+e.resultBytes, max(b.largestResult, e.resultBytes)
+	}
+	if bytes = max(bytes, written); took > slowWrite {
 		b.bytes = max(min(b.bytes, bytes)/2, minBytes)
 	} else if took < quickWrite {
 		b.bytes = min(max(b.bytes, 2*bytes), maxBytes)

@@ -92,7 +92,6 @@ func (s *session) relayBatch(ctx context.Context) error {
 	}
 	dead := 0
 	for _, e := range endings {
-		s.batches.sawResult(e.resultBytes)
 		if e.record != nil {
 			written = append(written, e.record)
 		}
@@ -103,7 +102,7 @@ func (s *session) relayBatch(ctx context.Context) error {
 	began := time.Now()
 	committed, err := s.commit(ctx, written)
 	took := time.Since(began)
-	s.batches.wrote(sizeOf(written...), took)
+	s.batches.ended(endings, sizeOf(written...), took)
 	switch {
 	case err != nil && took >= transactionTime && len(claims) > 1:
 		return fmt.Errorf("%w, since a batch of %d claims was not written in time: %w", errRejoin, len(claims), err)
