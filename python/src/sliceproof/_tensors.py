@@ -118,6 +118,8 @@ def check_id(given: str | int) -> str:
 def _labels(count: int, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None) -> tuple[list[str], list[bytes]]:
     """Returns an ID and a salt for each row, which are empty if none were given."""
     for name, given in {"ids": ids, "salts": salts}.items():
+        if isinstance(given, (set, frozenset, Mapping)) or len(getattr(given, "shape", ())) > 1:
+            raise TypeError(f"{name} must be a list or one column, in the rows' order, and not a {type(given).__name__}")
         if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
             raise ValueError(f"{name} must be a list with one for each of the {count} rows")
     # By position, since a pandas Series would look a row's number up among its labels.
