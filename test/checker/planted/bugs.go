@@ -26,8 +26,17 @@ var noWitness = Edit{external + "history.go", "cmp.Or(t.Old, known.contradiction
 
 // With these, neither kind of storage heeds the latest state that a gateway has seen, which would stop the cluster too.
 var (
-	noMark         = Edit{builtin + "server/lease.go", "seen store.Mark) (follows bool, _ error) {", "seen store.Mark) (follows bool, _ error) { seen = store.Mark{}"}
+	noMark         = Edit{builtin + "server/lease.go", "gateway string, seen store.Mark) error {", "gateway string, seen store.Mark) error { seen = store.Mark{}"}
 	noExternalMark = Edit{external + "lease.go", "seen store.Mark) (*store.Lease, error) {", "seen store.Mark) (*store.Lease, error) { seen = store.Mark{}"}
+)
+
+// replacesOpen has the state record a request over an open one with its ID.
+var replacesOpen = Edit{builtin + "state/apply.go", "return known(c.Key) || hasRival", "t.delete(entryKey(c.Key))\nreturn hasRival"}
+
+// With these, the state forgets a request as soon as it is decided.
+var (
+	noWindow        = Edit{builtin + "state/commands.go", "const window = 32", "const window = 0"}
+	noUnsavedWindow = Edit{builtin + "server/finish.go", "c.Horizon = s.archive.SavedBy(c.Horizon)", ""}
 )
 
 // Bugs has at least one bug for each promise.
@@ -53,14 +62,14 @@ var Bugs = []Bug{{
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Accepting a request doesn't look for an open one with its ID.",
 	Edits: []Edit{
-		{builtin + "server/accept.go", "known.statuses[i].State == store.Absent &&", "known.statuses[i].State != store.Decided &&"},
-		{builtin + "state/apply.go", "if _, known := t.get(key); known {", "if t.delete(key); false {"},
+		{builtin + "server/accept.go", "taken := known.statuses[i].Known()", "taken := known.statuses[i].State == store.Decided"},
+		replacesOpen,
 	},
 }, {
 	Name: "second-record-counts", Breaks: history.OneOutcome, Run: "--faults=none --rate=200 --duration=30s",
 	Story: "Of two rivals that race past the look for an open request, the later replaces the earlier.",
 	Edits: []Edit{
-		{builtin + "state/apply.go", "if _, known := t.get(key); known {", "if t.delete(key); false {"},
+		replacesOpen,
 		{builtin + "server/accept.go", "\tvar result state.Result\n", pause(20) + "var result state.Result\n"},
 		importTime(builtin + "server/accept.go"),
 	},
@@ -68,7 +77,7 @@ var Bugs = []Bug{{
 	Name: "decided-again", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "A request that has left the replicated state is not looked for in the archive.",
 	Edits: []Edit{
-		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
+		noWindow, noUnsavedWindow,
 		{builtin + "server/read.go", "l.statuses[i], outcomes = outcomes[0], outcomes[1:]", "_, outcomes = i, outcomes[1:]"},
 		{builtin + "server/read.go", "if err == nil && !slices", "if false && err == nil && !slices"},
 	},
@@ -96,7 +105,7 @@ var Bugs = []Bug{{
 	Name: "horizon-ignored", Breaks: history.Recovery, Shows: "a second time", Run: "--faults=none --duration=45s --switch-every=0",
 	Story: "A command that was held up until the horizon had passed its requests is applied, and accepts them again.",
 	Edits: []Edit{
-		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
+		noWindow, noUnsavedWindow,
 		{builtin + "state/apply.go", "a.Checked < t.meta.Horizon", "false"},
 		{builtin + "server/accept.go", "\tvar result state.Result\n", "planted.AfterFunc(15*planted.Second, func() { v.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
 		importTime(builtin + "server/accept.go"),
@@ -367,7 +376,7 @@ var Bugs = []Bug{{
 	Name: "cold-ids-forgotten", Breaks: history.Retrievable, Run: "--hot=2s --faults=lose-cold-bucket,wipe-in-turn --stores=3",
 	Story: "A store that catches up takes the stubs of cold segments, and does not index their IDs.",
 	Edits: []Edit{
-		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
+		noWindow, noUnsavedWindow,
 		{builtin + "archive/archive.go", "\tm := progress{", "if k.stub != nil { e.Keys = nil }\nm := progress{"},
 	},
 }, {
