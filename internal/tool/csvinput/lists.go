@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
@@ -63,7 +64,7 @@ func (t *table) readLists(input int, row []string, columns []int, refuse func(co
 			}
 		}
 		if isWritten := t.lists == nil || !t.lists[column]; isWritten && p.Datatype != "BYTES" && !t.isLenient() {
-			if err := t.commasOf(column).look(row[column], p.Datatype, func(reason error) error { return refuse(column, reason) }); err != nil {
+			if err := t.commasOf(column).look(row[column], each == 1 && strings.HasPrefix(p.Datatype, "FP"), func(reason error) error { return refuse(column, reason) }); err != nil {
 				return tensor, err
 			}
 		}
@@ -134,9 +135,9 @@ func unbracket(text string) (inside string, isList bool) {
 	return text[1 : len(text)-1], true
 }
 
-// splitItems splits at commas, or else at spaces.
+// splitItems splits at commas, or else at the spaces of ASCII. Any other space may group a number's thousands.
 func splitItems(text string) ([]string, error) {
-	items := strings.Fields(text)
+	items := strings.FieldsFunc(text, func(r rune) bool { return r <= unicode.MaxASCII && unicode.IsSpace(r) })
 	if strings.Contains(text, ",") {
 		items = strings.Split(text, ",")
 	}

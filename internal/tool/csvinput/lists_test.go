@@ -56,6 +56,24 @@ func TestACommaThatMayBeInsideANumberPartsNoList(t *testing.T) {
 	try(t, Options{Decimal: '.'}, map[string]trial{"the other mark": {amounts, "id;x\na;[9,5]\n", "a[9 5]"}})
 }
 
+func TestNumbersThatAreJoinedByBareCommasAreNotSplit(t *testing.T) {
+	amounts, pairs := []receipt.Port{listed("x", "FP32", 1)}, []receipt.Port{listed("x", "FP32", 2)}
+	const doubt = "may be one number or several"
+	try(t, Options{Decimal: ','}, map[string]trial{
+		"two amounts":           {amounts, "id|x\na|[9,50,3,25]\nb|[7,50]\n", `refused: line 2, column "x": "9,50,3,25" ` + doubt},
+		"one that is whole":     {amounts, "id|x\na|[9,5,3]\n", "refused: " + doubt},
+		"beside whole refunds":  {amounts, "id|x\na|[5,-2]\nb|[7,5]\n", "refused: " + doubt},
+		"JSON that has a point": {amounts, "id|x\na|[9,50,3,25]\nb|[7.5,2]\n", "a[9 50 3 25] b[7.5 2]"},
+		"lines of two values":   {pairs, "id|x\na|[[1,2],[3,4]]\n", "a[1 2 3 4]"},
+	})
+	try(t, Options{}, map[string]trial{
+		"among semicolons":      {amounts, "id;x\na;[9,50,3,25]\n", "refused: " + doubt},
+		"among commas":          {amounts, "id,x\na,\"[9,50,3,25]\"\n", "a[9 50 3 25]"},
+		"a zero that JSON bars": {amounts, "id|x\na|[1,050.00,20.00]\n", "refused: " + doubt},
+		"a no-break space":      {amounts, "id|x\na|[1\u00a0250.50]\n", "refused: no unit or separators of thousands"},
+	})
+}
+
 func TestAListMayBeAsLongAsAnyVersionTakes(t *testing.T) {
 	longer := listed("x", "INT64", 1)
 	longer.Lengths = []int{5}

@@ -10,4 +10,4 @@
 
 **Test.** `TestACommaThatMayBeInsideANumberPartsNoList`.
 
-**Cost.** A table with decimal commas must write `[2, 3]` for `[2,3]`, unless another list of that column settles it.
+**Cost.** A table with decimal commas must write `[2, 3]` for `[2,3]`, unless another list of that column [settles it](FXT1-amounts-with-decimal-commas-were-split.md).
