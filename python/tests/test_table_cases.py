@@ -71,6 +71,7 @@ class TestTableCases(unittest.TestCase):
         zones, frame = {"x": pd.Categorical([7, 9])}, pd.DataFrame({"a": [1.0], "b": [2.0]})
         forward, backward = (port("x", width=2, columns=list(names)) for names in ("ab", "ba"))
         self.assertEqual(sent_to({"x": [[1, 2], [3]]}, LINES, LINES | {"lengths": [8]}), ["old", "new"])
+        self.assertEqual(sent_to({"x": [[1, 2], [3, 4]]}, port("x", width=2), port("x", width=-1, lengths=[8])), ["old", "new"])
         self.assertEqual(sent_to({"x": [[1, 2]]}, forward, backward), ["old", "new"])
         self.assertEqual(sent_to({"x": [1]}, port("y"), port("x")), ["new"])
         self.assertEqual(sent_to(frame, forward, backward, begun=True), ["old"])

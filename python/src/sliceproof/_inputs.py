@@ -110,9 +110,9 @@ def check_for_each(inputs: Inputs, versions: Mapping[str, Ports], in_order: bool
 
 def _are_same(arrays: Arrays, others: Arrays) -> bool:
     def same(a: NDArray[Any], b: NDArray[Any]) -> bool:
-        if a.shape != b.shape or a.dtype != b.dtype:
-            return False
-        return all(map(same, a, b)) if is_ragged(a) and is_ragged(b) else np.array_equal(a, b, equal_nan=a.dtype.kind == "f")
+        if is_ragged(a) or is_ragged(b):  # Claims that are equally long may go to a version of that length and to one of any.
+            return len(a) == len(b) and all(map(same, a, b))
+        return a.dtype == b.dtype and np.array_equal(a, b, equal_nan=a.dtype.kind == "f")
 
     return arrays.keys() == others.keys() and all(same(array, others[name]) for name, array in arrays.items())
 
