@@ -41,7 +41,7 @@ type auditCmd struct {
 	Claims  []string `group:"Folders of receipts" sep:"none" placeholder:"TABLE" help:"Each result must be of the row with its ID in one of these files, which are as submit takes them."`
 	SaltKey string   `group:"Folders of receipts" placeholder:"FILE" help:"The tenant's key, from which the salts of those claims were derived."`
 	// AllowUnchecked is as in audit.Options, which says why it is off.
-	AllowUnchecked bool `group:"Folders of receipts" help:"Pass a file of scores that may have lost some, since an early release wrote it, or it was moved or renamed."`
+	AllowUnchecked bool `group:"Folders of receipts" help:"Pass a file of scores that may have lost some, or their marks, since an early release wrote it, or it was moved or renamed."`
 	tableFlags     `group:"Folders of receipts"`
 
 	MasterKey string       `group:"Archives" type:"path" placeholder:"FILE" help:"The master key that the archive is under. The default is that of --dir."`

@@ -86,6 +86,13 @@ func TestAnAuditHoldsEachFileOfScoresToTheReceipts(t *testing.T) {
 		audits("lone", 1)
 		n.Run(t, 0, nil, "audit lone --allow-unchecked --model", published.Commitment)
 	}
+	// The results have the table's outline, and yet can't stand for a table that is gone.
+	lines := slices.Collect(strings.Lines(table))
+	slices.Reverse(lines[1:])
+	e2e.Check(t, os.Remove(n.Path("lone/scores.csv")))
+	write("lone/final.csv", lines[0]+strings.Join(renumbered(lines[1:]), ""))
+	audits("lone", 1)
+	write("lone/scores.csv", table)
 	write("lone/final.csv", regexp.MustCompile(`(,[^,\n]*){3}\n`).ReplaceAllString(table, "\n"))
 	audits("lone", 1)
 	e2e.Check(t, os.Remove(n.Path("lone/final.csv")))

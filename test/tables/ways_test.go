@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -98,6 +99,31 @@ func TestOneTableIsOneClaimByEveryWayIn(t *testing.T) {
 			if cells[len(cells)-3] != want[0] || !strings.Contains(result, want[1]) || want[1] == "" && strings.Contains(result, "saturated") {
 				t.Errorf("fetched into %s: %s and %s", folder, table[i+1], result)
 			}
+		}
+	}
+
+	// A copy that denies a mark is exposed by the folder's other files, or else by the claim.
+	unmarked := []byte(strings.ReplaceAll(string(n.Read("night/scores.csv")), ",true,", ",false,"))
+	e2e.Check(t, os.WriteFile(n.Path("night/copy.csv"), unmarked, 0o600))
+	n.Refused(t, "is said not to be marked", "audit night", model)
+	e2e.Check(t, os.WriteFile(n.Path("elsewhere/copy.csv"), unmarked, 0o600))
+	n.Refused(t, "is said not to be marked", "audit elsewhere --claims", paths[1], key, model)
+
+	// A run that can't tell the marks keeps those of the files that it replaces.
+	n.Run(t, 0, nil, "fetch --job night --out third --results night/results.jsonl", to)
+	n.Run(t, 0, nil, "fetch --job night --out fourth --scores night/scores.csv", to)
+	if table, results := string(n.Read("night/scores.csv")), string(n.Read("night/results.jsonl")); strings.Count(table, ",true,") != 1 || strings.Count(results, `"saturated":true`) != 1 {
+		t.Errorf("a mark was lost: %s and %s", table, results)
+	}
+
+	// prove numbers requests by their lines, and submit by their count.
+	bare := regexp.MustCompile(`"id": "c.", `).ReplaceAllString(requests(card.Inputs), "")
+	e2e.Check(t, os.WriteFile(n.Path("bare.jsonl"), []byte(strings.ReplaceAll(bare, "\n", "\n\n")), 0o600))
+	n.Run(t, 0, nil, "prove model.onnx --slices 1 --tenant insurer-01 --out by-line --requests bare.jsonl")
+	n.Run(t, 0, nil, "submit --name fraud bare.jsonl --out by-count", to)
+	for _, folder := range []string{"by-line", "by-count"} {
+		if report, _, _ := audited(folder, "--claims bare.jsonl "+key); report.Claims.Tied != 4 || report.Claims.Unscored != 0 {
+			t.Errorf("%s: the audit finds %+v", folder, report.Claims)
 		}
 	}
 }

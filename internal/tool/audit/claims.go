@@ -123,6 +123,9 @@ func (c *claimCheck) count(r *scored) {
 	if r.inputMarked && !r.marked {
 		c.report.saturated(receiptdir.Key{Tenant: r.Tenant, ID: r.wholeID()})
 	}
+	if r.inputMarked && r.isSaidUnmarked {
+		c.report.problem("%v: the result %s is said not to be marked in a table of scores, and its claim is marked"+allowAdvice, c.placeOf(r.tied[0]), r.wholeID())
+	}
 	id := r.ID
 	if r.isNumbered() {
 		id = r.wholeID()

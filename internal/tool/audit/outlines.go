@@ -11,16 +11,20 @@ import (
 	"github.com/sliceproof/sliceproof/internal/tool/scorefile"
 )
 
+const allowAdvice = ". If that has been explained to you, add --allow-unchecked"
+
 // checkUnoutlined is given the folder's outlines, by their files' paths.
 func (f *folder) checkUnoutlined(outlines map[string]scorefile.Outline) {
-	const advice = ". If that has been explained to you, add --allow-unchecked"
 	noted, found, mostRows := map[scorefile.Outline]bool{}, map[scorefile.Outline]bool{}, map[string]*scoreFile{}
 	rowsOnly := func(o scorefile.Outline) scorefile.Outline { o.Tenant = ""; return o } // since a table names no tenant
 	for _, outline := range outlines {
 		noted[rowsOnly(outline)] = true
 	}
 	for _, file := range f.files {
-		if found[rowsOnly(file.outline)] = true; mostRows[file.firstID] == nil || mostRows[file.firstID].outline.Rows < file.outline.Rows {
+		if _, hasOwn := outlines[file.path]; !hasOwn { // A run's results and its table have one outline, and neither is the other, renamed.
+			found[rowsOnly(file.outline)] = true
+		}
+		if mostRows[file.firstID] == nil || mostRows[file.firstID].outline.Rows < file.outline.Rows {
 			mostRows[file.firstID] = file
 		}
 	}
@@ -34,13 +38,13 @@ func (f *folder) checkUnoutlined(outlines map[string]scorefile.Outline) {
 		}
 		switch longest := mostRows[file.firstID]; {
 		case file.refused > 0:
-			f.report.problem("%q says of %d requests that they were refused, and their IDs have receipts"+advice, file.path, file.refused)
+			f.report.problem("%q says of %d requests that they were refused, and their IDs have receipts"+allowAdvice, file.path, file.refused)
 		case gone >= 0:
-			f.report.problem("%q is gone, and %q, which no run has noted, may be a changed copy of it"+advice, paths[gone], file.path)
+			f.report.problem("%q is gone, and %q, which no run has noted, may be a changed copy of it"+allowAdvice, paths[gone], file.path)
 		case longest.outline.Rows > file.outline.Rows:
-			f.report.problem("%q begins as %q does, and may have lost its last rows"+advice, file.path, longest.path)
+			f.report.problem("%q begins as %q does, and may have lost its last rows"+allowAdvice, file.path, longest.path)
 		case f.report.Unlisted > 0:
-			f.report.problem("%d receipts are in no file of scores, and %q may have lost their rows"+advice, f.report.Unlisted, file.path)
+			f.report.problem("%d receipts are in no file of scores, and %q may have lost their rows"+allowAdvice, f.report.Unlisted, file.path)
 		}
 	}
 }

@@ -47,6 +47,9 @@ type proved struct {
 	values       record
 	// scoredIn lists the files that have a score for the receipt.
 	scoredIn []*scoreFile
+	// isSaidMarked says that some file marks the score. deniedAt, if not nil, is a row that says that the score is not marked.
+	isSaidMarked bool
+	deniedAt     *place
 }
 
 // Folder verifies the receipts below dir, which holders has, and holds each file of scores there to them. Nothing in a folder can
@@ -191,6 +194,13 @@ func (f *folder) finishID(receipts []*proved) {
 			f.report.Unlisted++
 		}
 		r := newScored(p.Tenant, p.ID)
+		if p.deniedAt != nil && p.isSaidMarked {
+			f.report.problem("%v: %s is said not to be marked, unlike in another file"+allowAdvice, *p.deniedAt, p.ID)
+		}
+		r.isSaidUnmarked = p.deniedAt != nil && !p.isSaidMarked
+		if series, _ := splitDerived(r.ID); series != "" || r.job != "" {
+			f.wasSubmitted = true
+		}
 		r.model, r.input, r.time, r.marked, r.values = p.model, p.input, p.time, p.marked, p.values
 		f.byOwnID.Add(f.encode(r))
 	}

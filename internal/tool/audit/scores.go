@@ -40,6 +40,7 @@ type scoreRow struct {
 	line           int
 	hasScore       bool
 	isRefused      bool
+	marked         bool
 	unmarked       bool
 	model          receipt.Digest
 	values         record
@@ -127,7 +128,8 @@ func (f *folder) addRow(row scorefile.Row, tenant string) error {
 		return fmt.Errorf("no receipt can have the ID %.80q and the tenant %.80q", row.ID, tenant)
 	}
 	model := *cmp.Or(row.Model, new(receipt.Digest))
-	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(isRefused).flag(row.Unmarked).digest(model)
+	r := make(record, 0, 128).name(row.ID).number(rowOfScores).name(tenant).number(len(f.files)).number(row.At).flag(row.HasScore()).flag(isRefused).
+		flag(row.Saturated == scorefile.Marked).flag(row.Unmarked).digest(model)
 	if like := f.outputs[model]; like != nil && row.HasScore() { // otherwise no receipt is of that model
 		outputs, err := row.Scores(f.cards[model], like)
 		if err != nil {
@@ -141,7 +143,7 @@ func (f *folder) addRow(row scorefile.Row, tenant string) error {
 
 func (f *folder) takeRow(id string, r record) scoreRow {
 	row := scoreRow{Key: receiptdir.Key{Tenant: r.takeName(), ID: id}, file: f.files[r.takeNumber()], line: r.takeNumber()}
-	row.hasScore, row.isRefused, row.unmarked, row.model = r.takeFlag(), r.takeFlag(), r.takeFlag(), r.takeDigest()
+	row.hasScore, row.isRefused, row.marked, row.unmarked, row.model = r.takeFlag(), r.takeFlag(), r.takeFlag(), r.takeFlag(), r.takeDigest()
 	row.values, row.like = r, f.outputs[row.model]
 	return row
 }
@@ -162,7 +164,10 @@ func (f *folder) checkRow(row scoreRow, receipts []*proved, isReported bool) {
 	if p == nil || slices.Contains(p.scoredIn, row.file) {
 		return
 	}
-	p.scoredIn = append(p.scoredIn, row.file)
+	p.scoredIn, p.isSaidMarked = append(p.scoredIn, row.file), p.isSaidMarked || row.marked
+	if row.unmarked && !p.marked && !f.AllowUnchecked { // Early releases wrote false where they could not tell.
+		p.deniedAt = &place{row.file.path, row.line}
+	}
 	if job, isLine := jobOf(p.Key); isLine {
 		row.file.jobLines[job]++
 	}

@@ -106,6 +106,9 @@ func (c *claimCheck) readTable(ctx context.Context, r reading, card *receipt.Car
 		if line != lastLine || card == nil { // a table's row may come in several spellings
 			number, lastLine = number+1, line
 		}
+		if card == nil && !c.wasSubmitted { // prove counts blank lines too
+			number = line - 1
+		}
 		_, key := splitDerived(id)
 		if id == "" {
 			key = strconv.Itoa(number)

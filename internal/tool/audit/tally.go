@@ -25,6 +25,8 @@ type scored struct {
 	time         time.Time // is zero unless the log's key vouches for it
 	marked       bool      // by its receipt
 	values       record    // of the outputs
+	// isSaidUnmarked says that some table of scores denies a mark, and that only the claim can show otherwise.
+	isSaidUnmarked bool
 
 	// candidates are the rows of claims that have its ID or number, and tied are those that it is of.
 	candidates, tied []*claim
@@ -59,6 +61,8 @@ type tally struct {
 	byOwnID spill.Sorter
 	// cards has that of each result.
 	cards map[receipt.Digest]*receipt.Card
+	// wasSubmitted says that some result has an ID that submit may have numbered. Otherwise only prove can have numbered any.
+	wasSubmitted bool
 }
 
 func newTally(o Options) *tally { return &tally{Options: o, cards: map[receipt.Digest]*receipt.Card{}} }
@@ -78,7 +82,7 @@ func (o Options) encode(r scored) record {
 	if !o.needsDetails() {
 		return name
 	}
-	details := name.digest(r.model).digest(r.input).flag(r.marked).time(r.time)
+	details := name.digest(r.model).digest(r.input).flag(r.marked).flag(r.isSaidUnmarked).time(r.time)
 	return append(details, r.values...)
 }
 
@@ -88,7 +92,7 @@ func (o Options) decode(id string, from record) *scored {
 	if !o.needsDetails() {
 		return r
 	}
-	r.model, r.input, r.marked, r.time = from.takeDigest(), from.takeDigest(), from.takeFlag(), from.takeTime()
+	r.model, r.input, r.marked, r.isSaidUnmarked, r.time = from.takeDigest(), from.takeDigest(), from.takeFlag(), from.takeFlag(), from.takeTime()
 	r.values = from
 	return r
 }

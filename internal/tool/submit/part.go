@@ -231,7 +231,11 @@ func (p *part) report(page []client.Outcome, resumed bool) error {
 			result, p.scored = &o.Result.Result, p.scored.with(o.ID)
 		}
 		index := p.first + p.summary.Verified + len(p.summary.Refusals)
-		lines[i] = p.summary.count(Line{Index: index, ID: o.ID, ModelName: p.job.ModelName, Saturated: p.unmarked}, result, resumed, o.Err)
+		mark := p.unmarked
+		if mark == scorefile.Unknown && p.run.oldMarks.has(o.ID) {
+			mark = scorefile.Marked
+		}
+		lines[i] = p.summary.count(Line{Index: index, ID: o.ID, ModelName: p.job.ModelName, Saturated: mark}, result, resumed, o.Err)
 	}
 	p.advance(len(page))
 	texts, errs := make([][]byte, len(lines)+1), make([]error, len(lines))

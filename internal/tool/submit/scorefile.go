@@ -126,7 +126,7 @@ func (r *run) fate(id string) error {
 	return errors.New("that ID is missing, or has other values, another salt or another model")
 }
 
-// readOldScores notes the results that the operator is held to. It also stops a run before anything is sent, if the IDs alone
+// readOldScores notes the results that the operator is held to, and their marks. It also stops a run before anything is sent, if the IDs alone
 // show that a file could not be replaced.
 func (r *run) readOldScores() error {
 	mayHave := func(id string) bool { return r.input.ids[id] }
@@ -136,6 +136,12 @@ func (r *run) readOldScores() error {
 	other := func(f scoreFile) error {
 		return fmt.Errorf("%s holds the %s of another input: remove it, or name another file for these", f.path, f.kind)
 	}
+	keepMark := func(s score) {
+		if s.Saturated == scorefile.Marked {
+			r.oldMarks = r.oldMarks.with(s.ID)
+		}
+	}
+	defer func() { slices.Sort(r.oldMarks) }()
 	results, table := r.resultsFile(), r.tableFile()
 	err := results.each(results.path, func(s score) error {
 		if s.Tenant != r.Config.Tenant || !mayHave(s.ID) {
@@ -144,6 +150,7 @@ func (r *run) readOldScores() error {
 		if r.Name == "" {
 			r.scored[s.ID] = s.Line
 		}
+		keepMark(s)
 		return nil
 	})
 	if err != nil || r.Scores == "" {
@@ -153,6 +160,7 @@ func (r *run) readOldScores() error {
 		if !mayHave(s.ID) {
 			return other(table)
 		}
+		keepMark(s)
 		return nil
 	})
 }

@@ -19,7 +19,7 @@ func (r *run) tableFile() scoreFile {
 	return scoreFile{r.Scores, "scores", scorefile.TableStart, parseTable}
 }
 
-// parseTable leaves out the column saturated, which a run into another folder can't fill.
+// parseTable keeps the column saturated apart from the outputs, since a run into another folder can't fill that column.
 func parseTable(file io.Reader, take func(score) error) error {
 	table := csv.NewReader(file)
 	row, err := table.Read()
@@ -28,8 +28,11 @@ func parseTable(file io.Reader, take func(score) error) error {
 	}
 	for err == nil {
 		if row, err = table.Read(); err == nil && row[len(row)-1] == "" {
-			version := row[len(row)-2]
-			err = take(score{Line{ID: row[1]}, version, strings.Join(row[2:len(row)-3], "\n")})
+			line, version := Line{ID: row[1]}, row[len(row)-2]
+			if strings.EqualFold(row[len(row)-3], scorefile.Marked.Cell()) {
+				line.Saturated = scorefile.Marked
+			}
+			err = take(score{line, version, strings.Join(row[2:len(row)-3], "\n")})
 		}
 	}
 	if _, damaged := errors.AsType[*csv.ParseError](err); damaged {

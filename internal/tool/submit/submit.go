@@ -136,6 +136,7 @@ type run struct {
 	acceptances *acceptances
 	sentJobs    *sentJobs
 	scored      map[string]Line // the old file of results' lines with no error, by ID, without their outputs
+	oldMarks    idHashes        // the IDs of a job that the old files of results and scores mark, sorted
 	expiry      error           // is set once a job that has been joined has lines that have expired
 
 	mu      sync.Mutex
