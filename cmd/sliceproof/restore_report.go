@@ -44,6 +44,10 @@ func (r *restoration) report(result map[string]any) {
 	if m.Locked != nil && r.stores != nil {
 		con.note("The stores serve old results from the backup's bucket while they copy them, so give them its keys. Keep the backup until `status` no longer asks for that.")
 	}
+	if len(m.RestoredWithout) > 0 {
+		result["losses"] = m.RestoredWithout
+		con.note("warning: the backup was not whole:\n%s", strings.Join(m.RestoredWithout, "\n"))
+	}
 	warnOfUndoneDeletions(con)
 	if r.Since.Merge(*cmp.Or(r.tokens, new(store.Tokens))); m.Locked != nil {
 		warnOfLaterErasures(con, r.held, r.Since)

@@ -64,6 +64,22 @@ func TestComingBackFromLosingEverything(t *testing.T) {
 	}
 }
 
+// --accept-loss may have been asked for, and given, for another reason.
+func TestARestoreNamesWhatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	n, bucket := startEmpty(t, "builtin"), e2e.Must(e2e.StartBucket(t).CreateLocked(t.Context())).StartFickle()
+	defer bucket.Close()
+	for range 2 {
+		n.Run(t, 0, nil, "backup --dir cluster --lock 1h --out", bucket.URL)
+	}
+	bucket.Doom(e2e.Must(bucket.Versions(t.Context(), "backup/manifests/000000000002"))[0].VersionID, servers.Damaged)
+	n.Run(t, 0, nil, "init --dir new --tenants 0 --base-port", e2e.Must(deploy.FreeBlock()))
+	var restored struct{ Losses []string }
+	if n.Run(t, 0, &restored, "restore --dir new --accept-loss", bucket.URL); len(restored.Losses) != 1 {
+		t.Errorf("it names the losses %q", restored.Losses)
+	}
+}
+
 func TestAFollowerWaitsForABucketThatIsDownAsItStarts(t *testing.T) {
 	t.Parallel()
 	server := e2e.StartBucket(t)

@@ -52,6 +52,8 @@ type Manifest struct {
 	EndedInNew map[string]bool `json:"-" cbor:"-"`
 	// IssuedInNew may be set before such a Restore too, to the entries of that cluster's store.Tokens.Issued.
 	IssuedInNew map[string]string `json:"-" cbor:"-"`
+	// RestoredWithout has the backup's losses, once a Restore has gone on past them.
+	RestoredWithout []string `json:"-" cbor:"-"`
 }
 
 const (

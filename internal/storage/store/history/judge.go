@@ -71,6 +71,7 @@ func (m *Manifest) Judge(ctx context.Context, scope Scope) (*Verdict, error) {
 	if len(v.Problems) > 0 { // so the models' lists may not be readable
 		return v, nil
 	}
+	v.Losses = append(v.Losses, lostCards(c, v.lostBlobs)...)
 	leaveOutLost(c, v.lostBlobs)
 	damage := v.Problems
 	v.CheckCards(c.Files)
@@ -139,6 +140,16 @@ func (m *Manifest) judgeBucket(ctx context.Context, scope Scope) (*Verdict, *sto
 func hasEncryptedWork(c *store.Contents) bool {
 	return slices.ContainsFunc(c.Open, func(r store.Request) bool { return r.Period.Time > 0 }) ||
 		slices.ContainsFunc(c.Jobs, func(j store.JobStatus) bool { return j.Period.Time > 0 })
+}
+
+// lostCards returns a line for each card that a ledger names and the backup lacks. A sample can't show that no result needs a retired version's.
+func lostCards(c *store.Contents, lost []store.Digest) (losses []string) {
+	for _, f := range c.Files {
+		if f.File.Name == store.CardFile && slices.ContainsFunc(f.Blobs, func(hash store.Digest) bool { return slices.Contains(lost, hash) }) {
+			losses = append(losses, fmt.Sprintf("the backup has lost the card of version %x, whose results can't be read until the same file is published again", f.File.Model))
+		}
+	}
+	return losses
 }
 
 // lostPieces returns a line for each of a ledger's jobs that waits for a lost piece.

@@ -31,6 +31,7 @@ func (m *Manifest) Restore(ctx context.Context, cluster string, to store.Target,
 	case len(verdict.Losses) > 0 && !acceptLoss:
 		return fmt.Errorf("the backup is not whole:\n%s\nIf the cluster has what it lacks, update the backup, or else add --accept-loss", strings.Join(verdict.Losses, "\n"))
 	}
+	m.RestoredWithout = verdict.Losses
 	c, err := m.Contents(true)
 	if err != nil {
 		return err

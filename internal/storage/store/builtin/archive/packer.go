@@ -217,7 +217,8 @@ func Summarize(stubs []Stub) (count int, oldest int64, _ error) {
 }
 
 // StubSource reads the segments of a locked backup, given the stubs of any segment's hundred. It keeps the last pack, for a caller that reads in order.
-func StubSource(stubsOf func(_ context.Context, number uint64) ([]Stub, error)) Source {
+// It gives what it can of a pack that is known to be gone, and fails for any other that it can't read.
+func StubSource(isGone func(Stub) bool, stubsOf func(_ context.Context, number uint64) ([]Stub, error)) Source {
 	var mu sync.Mutex
 	var stubs []Stub
 	var pack cold.Pack
@@ -236,9 +237,8 @@ func StubSource(stubsOf func(_ context.Context, number uint64) ([]Stub, error)) 
 			return nil, ErrMissing
 		}
 		s := &stubs[i]
-		if s.Lost {
-			remains, err := kept{Heading: s.Heading, stub: s}.remains()
-			return nil, cmp.Or[error](err, remains.Lost(s.errLost()))
+		if s.Lost || isGone(*s) {
+			return s.salvage(ctx)
 		}
 		if s.Pack != pack {
 			read, err := s.Backup.ReadExactly(ctx, s.Pack)
@@ -249,4 +249,23 @@ func StubSource(stubsOf func(_ context.Context, number uint64) ([]Stub, error)) 
 		}
 		return segments[s.Number-pack.First], nil
 	}
+}
+
+// salvage reads a segment alone, since the damage may be elsewhere in its pack. Or else it returns the segment's remains.
+func (s *Stub) salvage(ctx context.Context) ([]byte, error) {
+	k := kept{Heading: s.Heading, stub: s}
+	if !s.Lost {
+		tier, err := s.tier(nil)
+		if err != nil {
+			return nil, err
+		}
+		data, err := tier.Read(ctx, s.Pack, s.Head())
+		if err != nil && !errors.Is(err, store.ErrColdLost) {
+			return nil, noVerdict(err)
+		} else if err == nil && k.deleted().Covers(store.Deleted(data)) { // a later version of the pack may have fewer rows
+			return data, nil
+		}
+	}
+	remains, err := k.remains()
+	return nil, cmp.Or[error](err, remains.Lost(s.errLost()))
 }

@@ -65,7 +65,8 @@ func open(ctx context.Context, url string) (*listing, error) {
 // load returns an empty backup if it is given nil.
 func (l *listing) load(ctx context.Context, c *candidate) (*Backup, error) {
 	b := &Backup{Meddled: l.meddled, reader: l.reader, blobs: map[store.Digest]ref{}}
-	b.segments = archive.StubSource(func(ctx context.Context, number uint64) ([]archive.Stub, error) {
+	isGone := func(s archive.Stub) bool { return b.gone.has(packTag(s)) }
+	b.segments = archive.StubSource(isGone, func(ctx context.Context, number uint64) ([]archive.Stub, error) {
 		if hundredOf(number) >= len(b.hundreds) {
 			return nil, nil
 		}

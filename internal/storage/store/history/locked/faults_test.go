@@ -42,6 +42,9 @@ var faultTests = map[string]func(*rig){
 	"mends any object that is damaged":    func(r *rig) { mendsAnyObject(r, servers.Damaged) },
 	"is mended as it is followed":         isMendedAsItIsFollowed,
 	"names a damaged last manifest":       namesADamagedLastManifest,
+	"names a lost card":                   namesALostCard,
+	"is restored without a lost pack":     isRestoredWithoutALostPack,
+	"stays mended beside a follower":      staysMendedBesideAFollower,
 	"needs its keyring":                   needsItsKeyring,
 	"takes a segment that has come back":  takesASegmentThatHasComeBack,
 	"goes on past a lost piece":           goesOnPastALostPiece,
@@ -247,6 +250,64 @@ func namesADamagedLastManifest(r *rig) {
 	r.expectFailure(m.Restore(r.Context(), "c", nil, false), "a later manifest")
 	r.backUp()
 	r.expectWhole(time.Time{})
+}
+
+// A target is storage that copies every segment, as a database does.
+type target func(number uint64, data []byte, err error)
+
+func (each target) Load(ctx context.Context, c *store.Contents, blobs store.Blobs, _ bool) error {
+	for number := uint64(1); number <= c.Head.Number; number++ {
+		data, err := blobs.Get(ctx, store.Blob{Number: number})
+		each(number, data, err)
+	}
+	return nil
+}
+
+// A retired version has no other file, and no result can be read without its card.
+func namesALostCard(r *rig) {
+	f, card := r.fickle(), r.addFile(store.CardFile)
+	r.decide(1)
+	r.backUp()
+	f.Doom(r.versions(fmt.Sprintf("objects/%x", card))[0].VersionID, servers.Lost)
+	m := e2e.Must(history.OpenBucket(r.Context(), r.url(), time.Time{}))
+	r.expectFailure(m.Restore(r.Context(), "c", target(func(uint64, []byte, error) {}), false), "the card of version")
+}
+
+// The second pack is lost before the backup is judged. The third is lost afterwards, so nobody has consented to that.
+func isRestoredWithoutALostPack(r *rig) {
+	f := r.fickle()
+	for range 3 {
+		r.decide(2)
+		r.backUp()
+	}
+	packs := r.versions("packs/")
+	f.Doom(packs[1].VersionID, servers.Lost)
+	m := e2e.Must(history.OpenBucket(r.Context(), r.url(), time.Time{}))
+	e2e.Check(r.T, m.Restore(r.Context(), "c", target(func(number uint64, data []byte, err error) {
+		f.Doom(packs[2].VersionID, servers.Lost)
+		lost, hasRemains := errors.AsType[*store.LostBody](err)
+		keepsIDs := hasRemains && slices.Contains(e2e.Must(lost.Read(r.Context())).Keys, keyOf("acme", number))
+		if bytes.Equal(data, r.segments[number-1]) != (number <= 2) || keepsIDs != (number == 3 || number == 4) {
+			r.Errorf("segment %d has %d bytes, and keeps its IDs: %t. %v", number, len(data), keepsIDs, err)
+		}
+	}), true))
+}
+
+// The follower makes no check of its own, which in a large backup would not read what is damaged.
+func staysMendedBesideAFollower(r *rig) {
+	f, weights := r.fickle(), r.addFile("weights")
+	r.decide(5)
+	r.backUp()
+	follower := e2e.Must(r.writer())
+	f.Doom(r.versions("packs/")[0].VersionID, servers.Damaged)
+	f.Doom(r.versions(fmt.Sprintf("objects/%x", weights))[0].VersionID, servers.Damaged)
+	r.backUp()
+	r.decide(1)
+	e2e.Must(history.UpdateBucket(r.Context(), follower, r))
+	r.expectWhole(time.Time{})
+	if problems := r.fsck(); len(problems) > 0 {
+		r.Errorf("the follower's update leaves %q", problems)
+	}
 }
 
 func needsItsKeyring(r *rig) {

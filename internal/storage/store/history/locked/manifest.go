@@ -7,6 +7,7 @@
 //	objects/HASH                   the ledger's snapshot, the models' blobs, the jobs' pieces, the index's files, and the lists of
 //	                               the log's hundreds. Those lists name the stubs of each hundred, which name the versions of:
 //	packs/FIRST-LAST-HASH          the segments
+//	notes/TAG                      says that some Writer has found a version lost or damaged. A restore reads none.
 //
 // It promises this:
 //
@@ -15,7 +16,7 @@
 //  3. A signer is chosen by the bucket's own dates, and never by what a manifest says of itself (choose.go). Of that signer's
 //     manifests, the one with the latest ledger counts (latest.go).
 //  4. A Writer deletes only versions whose locks have ended, and only while all that it names is still locked, and is the latest.
-//  5. A Writer copies again from the cluster whatever a check has found lost (check.go, mend.go).
+//  5. A Writer copies again from the cluster whatever a check has found lost (check.go, mend.go, notes.go).
 //
 // It imports packages store, archive, cold, state, checksummed and bucket.
 package locked

@@ -36,7 +36,7 @@ func (w *Writer) Sweep(ctx context.Context, last Report) (deleted int, failure e
 			deleted++
 		}
 	}
-	for _, folder := range []string{manifestFolder, objectFolder, cold.PackFolder} { // the manifests first, so that none is left without its objects
+	for _, folder := range []string{manifestFolder, objectFolder, cold.PackFolder, noteFolder} { // the manifests first, so that none is left without its objects
 		var group errgroup.Group
 		group.SetLimit(atOnce)
 		for v, err := range w.objects.Versions(ctx, folder) {

@@ -52,6 +52,9 @@ type Writer struct {
 	rival *store.Contents
 	// heeded is what Heed was last given, until Prepare takes it.
 	heeded atomic.Pointer[Findings]
+	// noted has the versions whose notes the Writer has read or written.
+	noted        tagSet
+	notesWritten int
 
 	locker locker
 	// changed has the pages that differ from the manifest's.
@@ -135,6 +138,7 @@ func (w *Writer) Copy(ctx context.Context, c *store.Contents, from store.Blobs) 
 		c.Taken = c.Taken.Add(-ahead - time.Second)
 	}
 	w.locker, w.Held = w.reader.locker(now, w.Lock), c
+	w.readNotes(ctx)
 	if err := w.copyBlobs(ctx, archive.InventoryOf(c), from); err != nil {
 		return err
 	}
@@ -221,7 +225,7 @@ func (w *Writer) putFiles(ctx context.Context, from store.Blobs) (m manifest, r 
 	deadline := time.Now().Add(turn)
 	revisionsLeft, unrevised := w.reviseDue(ctx, from, deadline)
 	indexingLeft, unindexed := w.updateIndex(ctx, from, deadline.Add(turn))
-	r.ChoresLeft, r.Trouble = revisionsLeft || indexingLeft, errors.Join(unrevised, unindexed)
+	r.ChoresLeft, r.Trouble = revisionsLeft || indexingLeft, errors.Join(unrevised, unindexed, w.writeNotes(ctx))
 
 	m = manifest{Format: format, Serial: w.Serial + 1, Unfinished: r.Unfinished, Cluster: c.Cluster, Incarnation: c.Incarnation, Taken: c.Taken}
 	m.Ledger, m.Endorsements = r.ledger, w.endorsements
