@@ -249,14 +249,15 @@ func ledger(l *deploy.Layout, changes *store.Tokens) (*grant.Ledger, error) {
 	return nil, failure
 }
 
-// Tenants lists those that have a token which works. cluster.json has only their first tokens, and misses what was done through a gateway.
+// Tenants lists those that have a token which works and never expires. cluster.json has only their first tokens, and misses what was
+// done through a gateway. The other tenants get their new tokens from Carry, since a token that a cluster is laid out with can't expire.
 func Tenants(ctx context.Context, l *deploy.Layout) (names []string, _ error) {
 	known, err := knownTokens(ctx, l)
 	if err != nil {
 		return nil, err
 	}
 	for _, g := range known.All {
-		if g.Role == api.Tenant && !g.IsRevoked(known.Tokens) && !l.Revoked[g.Hash] && g.Ended(nil, known.Now) == "" {
+		if g.Role == api.Tenant && !g.IsRevoked(known.Tokens) && !l.Revoked[g.Hash] && g.Expires.IsZero() {
 			names = append(names, g.Tenant)
 		}
 	}

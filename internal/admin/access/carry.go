@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -28,7 +29,8 @@ func FirstTokens(dir string) (map[string]string, error) {
 }
 
 // Carry returns the entries of store.Tokens.Issued with which the new cluster in dir takes a backup. Each tenant that had a working token
-// there gets a new one in cluster.json, unless it has one. With keep, its old tokens work too. No other role's token is ever kept.
+// there gets a new one in cluster.json, unless it has one. The new token expires when the last of the old ones would have.
+// With keep, the old tokens work too. No other role's token is ever kept.
 // unkept has the hashes of the backup's other tokens.
 // since has the revocations that came after the backup. Carry may be repeated, and then draws no other tokens.
 func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (issued map[string]string, unkept []string, _ error) {
@@ -47,15 +49,22 @@ func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (i
 		}
 		grants := grant.All(nil, &old)
 		old.Merge(store.Tokens{Revoked: revokedSince(backup, grants, l.Forebears, since)})
-		for _, g := range grants {
-			if g.Role != api.Tenant || g.IsRevoked(&old) || g.Ended(nil, backup.Taken) != "" || slices.Contains(backup.Keyring.Disposal.Erased, g.Tenant) {
-				continue
-			}
+		working := slices.DeleteFunc(slices.Clone(grants), func(g grant.Grant) bool {
+			return g.Role != api.Tenant || g.IsRevoked(&old) || g.Ended(nil, backup.Taken) != "" || slices.Contains(backup.Keyring.Disposal.Erased, g.Tenant)
+		})
+		ends := lastExpiries(working)
+		for _, g := range working {
 			if l.Tenants[g.Tenant] == "" {
 				l.Tenants[g.Tenant] = rand.Text()
 			}
-			if hash := cluster.HashToken(l.Tenants[g.Tenant]); first[hash] == "" {
+			token := grant.First(g.Tenant)
+			token.Expires = ends[g.Tenant]
+			switch hash := cluster.HashToken(l.Tenants[g.Tenant]); {
+			case first[hash] != "":
+			case token.Expires.IsZero():
 				issued[hash] = g.Tenant
+			default:
+				maps.Copy(issued, grant.Issue(token, hash, "").Issued)
 			}
 			if keep {
 				maps.Copy(issued, grant.Issue(grant.AsKept(g.Token), g.Hash, "").Issued)
@@ -69,6 +78,18 @@ func Carry(dir string, backup *store.Contents, since store.Tokens, keep bool) (i
 		return nil
 	})
 	return issued, unkept, err
+}
+
+// lastExpiries returns when the last of each tenant's tokens expires. The zero time stands for never.
+func lastExpiries(grants []grant.Grant) map[string]time.Time {
+	ends := map[string]time.Time{}
+	for _, g := range grants {
+		end, seen := ends[g.Tenant]
+		if isLater := !end.IsZero() && g.Expires.After(end); !seen || g.Expires.IsZero() || isLater {
+			ends[g.Tenant] = g.Expires
+		}
+	}
+	return ends
 }
 
 // revokedSince returns the hashes of those of a backup's tokens that have been revoked in its own cluster, or in one that came after that.

@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
 )
 
 func TestANewClusterTakesOnlyTenantsTokensThatWorkAndOnlyIfAsked(t *testing.T) {
@@ -58,5 +59,33 @@ func TestABackupOfAnEarlierReleaseNeedsItsFolderForItsFirstTokens(t *testing.T) 
 	later := &store.Contents{Cluster: earlier.Cluster, Format: store.FirstNumbered}
 	if got := []bool{LacksFirstTokens(alone, earlier), LacksFirstTokens(heir, earlier), LacksFirstTokens(alone, later)}; !slices.Equal(got, []bool{true, false, false}) {
 		t.Error("they are said to be lacking:", got)
+	}
+}
+
+func TestAMoveGivesNoTenantLongerAccessThanItHad(t *testing.T) {
+	t.Parallel()
+	c, dir := storetest.Start(t, deploy.Plan{Tenants: 1}), t.TempDir()
+	end := time.Now().Add(24 * time.Hour).UTC().Truncate(time.Second)
+	backup := &store.Contents{Cluster: c.Config("store-1").Cluster, Taken: time.Now()}
+	for _, token := range []api.Token{
+		{Name: "a", Tenant: "prospect", Expires: end.Add(-time.Hour)}, {Name: "b", Tenant: "prospect", Expires: end}, {Name: "c", Tenant: "prospect", Expires: end.Add(-time.Minute)},
+		{Name: "d", Tenant: "acme", Expires: end}, {Name: "e", Tenant: "acme"}, {Name: "f", Tenant: "acme", Expires: end},
+	} {
+		token.Role = api.Tenant
+		backup.Tokens.Merge(grant.Issue(token, cluster.HashToken(token.Name), ""))
+	}
+	must(c.Client().Tokens(t.Context(), backup.Tokens))
+
+	plan := deploy.Plan{From: must(deploy.Load(c.Dir)), Stores: 1, Gateways: 1, Deadline: time.Minute}
+	must(0, must(Recall(t.Context(), &plan)))
+	must(deploy.Init(dir, plan))
+	issued, _, err := Carry(dir, backup, store.Tokens{}, false)
+	maps.Copy(must(issued, err), must(FirstTokens(dir)))
+	ends := map[string]time.Time{}
+	for _, g := range grant.All(nil, &store.Tokens{Issued: issued}) {
+		ends[g.Tenant] = g.Expires
+	}
+	if !maps.EqualFunc(ends, map[string]time.Time{"insurer-01": {}, "acme": {}, "prospect": end}, time.Time.Equal) {
+		t.Error("the new tokens expire at", ends)
 	}
 }

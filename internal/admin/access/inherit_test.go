@@ -77,7 +77,7 @@ func TestAnExpiredTokenEarnsNoNewOneInAMove(t *testing.T) {
 	}
 	old := must(deploy.Load(c.Dir))
 	tenants := must(Tenants(t.Context(), old))
-	if !slices.Equal(tenants, []string{"insurer-01", "insurer-02", "trial"}) {
+	if !slices.Equal(tenants, []string{"insurer-01", "insurer-02"}) { // the restore gives "trial" a token that expires
 		t.Errorf("%q get new tokens", tenants)
 	}
 	next := must(deploy.Init(dir, deploy.Plan{From: old, FromTenants: tenants, Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}))
