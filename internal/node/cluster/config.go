@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	jsonv2 "encoding/json/v2"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -145,10 +146,11 @@ type Config struct {
 const ConfigFile = "node.json"
 
 // LoadConfig reads a node's configuration. Paths in the file are relative to
-// it, so that a node's folder can be copied to any place on its host.
+// it, so that a node's folder can be copied to any place on its host. An unknown field is refused,
+// since whoever typed it would count on it.
 func LoadConfig(path string) (*Config, error) {
 	c := Config{Path: path, Keys: KeysFile}
-	if err := ReadJSON(path, &c); err != nil {
+	if err := ReadJSON(path, &c, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return nil, err
 	}
 	if c.Retention.Duration != 0 && c.Retention.Duration < time.Second {
@@ -192,12 +194,12 @@ func HashToken(token string) string {
 }
 
 // ReadJSON reads a configuration file, leaving any paths in it as they are written.
-func ReadJSON(path string, v any) error {
+func ReadJSON(path string, v any, options ...json.Options) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, v); err != nil {
+	if err := jsonv2.Unmarshal(data, v, json.DefaultOptionsV1(), jsonv2.JoinOptions(options...)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
