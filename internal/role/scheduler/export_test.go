@@ -87,3 +87,12 @@ func (c *Candidate) Term() int64 {
 	office, _ := c.notice.shownTo("prover")
 	return office.Term
 }
+
+// Fail has the term store the failures of some requests.
+func (c *Candidate) Fail(requests []store.Request) {
+	var failures []body.Failure
+	for _, r := range requests {
+		failures = append(failures, body.Failure{Request: &r, Reason: store.Cancelled})
+	}
+	c.serving.Load().recorder.storeFailures(failures, store.Cancelled)
+}

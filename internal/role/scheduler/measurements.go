@@ -40,9 +40,11 @@ func (m *measurements) startLoading() {
 	m.loading.Go(func() { m.load(fleetKey, scalingName, &m.scaling) })
 }
 
-// load leaves value as it is if it can't be read, since it can be measured again.
+// load leaves value as it is if it can't be read in time, since it can be measured again. A new term waits for it.
 func (m *measurements) load(model shape.Digest, name string, value any) {
-	if data, err := m.Store.Cached(m.ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
+	ctx, cancel := context.WithTimeout(m.ctx, recoveryTime)
+	defer cancel()
+	if data, err := m.Store.Cached(ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
 		m.Log.Warn("saved measurements are unreadable", "name", name)
 	}
 }
@@ -55,15 +57,21 @@ func (m *measurements) save(ctx context.Context, model shape.Digest, name string
 	return m.Store.PutCached(ctx, model, name, data)
 }
 
+func (m *measurements) saveOrWarn(model shape.Digest, name string, value any) {
+	if err := m.save(m.ctx, model, name, value); err != nil && m.ctx.Err() == nil && m.logLimiter.Allow() {
+		m.Log.Warn("can't save measurements", "name", name, "error", err)
+	}
+}
+
 // update saves a version's costs and the provers' speeds now and then. It needs the term's lock.
 func (m *measurements) update(p *plan.Planner, v *lengthClass, costs capacity.Costs) {
 	if time.Since(v.saved) > saveEvery {
 		v.saved = time.Now()
-		go m.save(m.ctx, v.commitment, v.costsName(), costs)
+		go m.saveOrWarn(v.commitment, v.costsName(), costs)
 	}
 	if time.Since(m.speedsSaved) > saveEvery {
 		m.speedsSaved = time.Now()
-		go m.save(m.ctx, fleetKey, speedsName, p.Record())
+		go m.saveOrWarn(fleetKey, speedsName, p.Record())
 	}
 }
 
@@ -76,7 +84,7 @@ func (m *measurements) updateScaling(now demand.Record) {
 	}
 	if saved != now {
 		m.scaling, m.scalingSaved = now, time.Now()
-		go m.save(m.ctx, fleetKey, scalingName, now)
+		go m.saveOrWarn(fleetKey, scalingName, now)
 	}
 }
 

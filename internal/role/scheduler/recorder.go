@@ -3,7 +3,9 @@ package scheduler
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,12 +97,31 @@ func (r *recorder) expire(c command.Expire, open map[queue.Key]*store.Request) {
 	}
 	go func() {
 		for group := range slices.Chunk(failures, 8192) {
-			if _, ok := r.decide(body.Draft{Failures: group}); ok {
-				r.Log.Warn("requests failed", "requests", len(group), "why", why)
-				r.metrics.outcomes.WithLabelValues(status).Add(float64(len(group)))
-			}
+			r.storeFailures(group, status)
 		}
 	}()
+}
+
+// storeFailures stores all that the stores will take, since the planner never lists a failure again. One request that is no longer
+// open, such as a line of a job that was given up, has its whole segment refused. So a refused group is halved, down to one job or request.
+func (r *recorder) storeFailures(failures []body.Failure, status string) {
+	if _, ok := r.decide(body.Draft{Failures: failures}); ok {
+		r.Log.Warn("requests failed", "requests", len(failures), "why", failures[0].Reason)
+		r.metrics.outcomes.WithLabelValues(status).Add(float64(len(failures)))
+		return
+	}
+	byOwner := map[store.Key][]body.Failure{} // a job, or a lone request
+	for _, f := range failures {
+		owner := f.Request.Header.Key
+		if f.Request.Line > 0 {
+			owner.ID, _, _ = strings.Cut(owner.ID, "/")
+		}
+		byOwner[owner] = append(byOwner[owner], f)
+	}
+	if parts := slices.Collect(maps.Values(byOwner)); len(parts) > 1 && r.ctx.Err() == nil {
+		r.storeFailures(slices.Concat(parts[:len(parts)/2]...), status)
+		r.storeFailures(slices.Concat(parts[len(parts)/2:]...), status)
+	}
 }
 
 // working reports whether the stores are taking outcomes.

@@ -54,3 +54,41 @@ func TestWideSegmentsAreStoredOneAtATime(t *testing.T) {
 		t.Errorf("%d of %d segments came beside another", stores.beside.Load(), stores.all.Load())
 	}
 }
+
+// The scheduler has yet to hear that a request has expired, and that a job has been given up.
+func TestAStaleFailureKeepsNoOtherFromBeingStored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	lone := r.accept(3)
+	stale := lone[0]
+	stale.Header.Key.ID = "never-accepted"
+	failing := []store.Request{lone[0], stale, lone[1], lone[2]}
+	for line := range 100 {
+		stale.Header.Key.ID, stale.Line = "given-up/"+strconv.Itoa(line), line+1
+		failing = append(failing, stale)
+	}
+	var calls finishCounter
+	r.stop("scheduler-1")
+	r.wrap = func(s store.Store) store.Store { calls.Store = s; return &calls }
+	r.startCandidate("scheduler-2")
+	r.eventually("it has taken over", func() bool { return r.gateway.Status().Scheduler == "scheduler-2" })
+	r.candidates["scheduler-2"].Fail(failing)
+	for _, q := range lone {
+		if must(r.store.Read(t.Context(), q.Header.Key)).State != store.Decided {
+			t.Error("a request is still open")
+		}
+	}
+	if calls.finishes.Load() > 20 {
+		t.Errorf("that took %d calls", calls.finishes.Load())
+	}
+}
+
+type finishCounter struct {
+	store.Store
+	finishes atomic.Int32
+}
+
+func (s *finishCounter) Finish(ctx context.Context, f store.Finish) (uint64, error) {
+	s.finishes.Add(1)
+	return s.Store.Finish(ctx, f)
+}

@@ -443,7 +443,7 @@ func (t *term) execute(c command.Command) {
 	case command.Drop:
 		go t.Store.DropBatch(t.ctx, c.Batch.ID)
 		if c.Requeued {
-			t.Log.Warn("a batch is given up for smaller ones, since no prover that delivers has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
+			t.Log.Warn("a batch is given up for later ones, since its version lacks a sealer, or a prover that delivers and has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
 		}
 	case command.Expire:
 		t.recorder.expire(c, t.requests)

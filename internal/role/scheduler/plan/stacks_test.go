@@ -160,3 +160,20 @@ func TestAWideProverRunsSeveralTasksUnslowed(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedStackSaysNothingOfTheStoresSpeed(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.storesStall = true
+	s.accept(0)
+	s.accept(1)
+	s.wait(prompt.Target)
+	s.finish()
+	stack := s.planner.work.Sealing[0].Stack
+	s.planner.Sealed(s.now, stack, 0)
+	usual := s.planner.Record().Storing
+	s.wait(3 * time.Second)
+	s.planner.Unstored(s.now, stack)
+	if now := s.planner.Record().Storing; now != usual {
+		t.Errorf("storing is thought to take %v s, and no longer %v", now, usual)
+	}
+}

@@ -125,10 +125,11 @@ func (w *Workload) Sealed(of *command.Stack, seconds float64) {
 // Unsealed gives up a stack, and leaves its requests to new batches.
 func (w *Workload) Unsealed(of *command.Stack) { w.giveUp(w.stopSealing(of)) }
 
-// Unstored does the same for one that has its seal.
+// Unstored does the same for one that has its seal. A refusal says nothing of how long storing takes.
 func (w *Workload) Unstored(of *command.Stack) {
-	w.giveUp(findStack(w.Storing, of))
-	w.Stored(of)
+	s := findStack(w.Storing, of)
+	w.giveUp(s)
+	w.stopStoring(s)
 }
 
 func (w *Workload) giveUp(s *Stack) {
@@ -146,11 +147,15 @@ func (w *Workload) stopSealing(of *command.Stack) *Stack {
 	return s
 }
 
-// Stored says that the driver is done with a sealed stack.
+// Stored says that a sealed stack has been stored.
 func (w *Workload) Stored(of *command.Stack) {
 	s := findStack(w.Storing, of)
 	w.meter.ConvoyStored(w.clock.Since(s.ready).Seconds(), s.forecast)
 	w.meter.Stored(s.rows, w.clock.Since(s.sealed).Seconds(), w.clock.Since(w.storingSince).Seconds())
+	w.stopStoring(s)
+}
+
+func (w *Workload) stopStoring(s *Stack) {
 	w.Storing, w.storingSince = remove(w.Storing, s), w.clock.Now
 }
 
