@@ -13,9 +13,6 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// reloadAfter is how long a version that could not be loaded is left alone.
-const reloadAfter = 30 * time.Second
-
 // A version is one that the scheduler has asked the prover to have ready. It is
 // loading until it has a prover or an error.
 type version struct {
@@ -49,7 +46,7 @@ func (n *node) load(wanted []duty.Digest) {
 			v = n.versions[i]
 			n.versions = slices.Delete(n.versions, i, i+1)
 		}
-		if v != nil && v.err != nil && time.Since(v.failed) > reloadAfter {
+		if v != nil && v.err != nil && time.Since(v.failed) > duty.ReloadAfter {
 			v.drop()
 			v = nil
 		}

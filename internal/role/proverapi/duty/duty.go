@@ -3,11 +3,16 @@
 // It promises to import nothing of the project, so that neither of them depends on the other.
 package duty
 
+import "time"
+
 // Digest is a model commitment, or the commitment to a tensor.
 type Digest = [32]byte
 
 // MaxLoads bounds the versions that a prover is asked to keep loaded, however small they are.
 const MaxLoads = 1024
+
+// ReloadAfter is how long a prover leaves a version alone that it could not load.
+const ReloadAfter = 30 * time.Second
 
 // A prover hashes ahead of time the keys of the classes of up to WarmRows. In a larger class the key is a small part of a
 // proof's time. An Offer names at most MaxWarm such versions.

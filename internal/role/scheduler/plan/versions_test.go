@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/report"
 )
 
 // BenchmarkTwoHundredVersions times the planner in one refresh's worth of an exchange's traffic, on 48 provers.
@@ -50,4 +53,30 @@ func TestAnActivationMustFitOrMakeNothingWorse(t *testing.T) {
 	s.expect(s.planner.WhyNoRoom(models[:5], models[:6]) == "", "two provers hold six")
 	s.expect(strings.Contains(s.planner.WhyNoRoom(models[:6], models[:7]), "349526 MiB more are needed"), "the seventh should be refused, with what it needs")
 	s.expect(s.planner.WhyNoRoom(models[:7], models[1:]) == "", "one version may always replace another of its size")
+}
+
+// The provers restarted while the version was retired, and failed to load it a moment before it was published again.
+func TestATrialWaitsForAProverToTryAgain(t *testing.T) {
+	for _, mended := range []bool{true, false} {
+		s := newCluster(t, 1, prompt, separate(2, 4))
+		m := smallModel(0)
+		s.mustPublish(m)
+		s.run(5, 10*time.Second)
+		retry := s.now.Add(duty.ReloadAfter + time.Second)
+		for _, p := range s.provers {
+			p.forge = func(o *fleet.Offer) {
+				if len(o.Loaded) > 0 && (!mended || s.now.Before(retry)) {
+					o.Loaded, o.Broken = nil, map[duty.Digest]string{m.digest: "its weights are lost"}
+				}
+			}
+		}
+		s.idle(2 * time.Second)
+		m.published = false
+		s.planner.Try(s.now, m.digest)
+		s.idle(time.Minute)
+		onTrial := slices.ContainsFunc(s.planner.Snapshot().Batches, func(b report.BatchView) bool { return b.Trial })
+		if m.published != mended || onTrial {
+			t.Errorf("the weights are back: %t; it is published: %t; it is still on trial: %t", mended, m.published, onTrial)
+		}
+	}
 }

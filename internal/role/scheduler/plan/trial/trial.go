@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
@@ -34,7 +35,7 @@ const (
 // and measures the fixed cost. If it would not take long, a second measures the cost of rows.
 type trial struct {
 	started  time.Time
-	loadable time.Time // when a prover could last load the version
+	loadable time.Time // when a prover could last load the version, or will have tried again
 	batch    *workload.Batch
 	second   bool
 	// ofCosts says that it is the version that is being measured, and not only new provers.
@@ -74,7 +75,12 @@ func (r *Runner) Start(v *catalog.Version) {
 }
 
 func (r *Runner) begin(v *catalog.Version, ofCosts bool) {
-	r.trials[v] = &trial{started: r.clock.Now, loadable: r.clock.Now, ofCosts: ofCosts}
+	t := &trial{started: r.clock.Now, loadable: r.clock.Now, ofCosts: ofCosts}
+	// A failure from before the trial proves nothing: the version may have been retired then, and had no weights.
+	if slices.ContainsFunc(r.fleet.Live(), func(p *fleet.Prover) bool { return p.Broken[v.Commitment] != "" }) {
+		t.loadable = t.loadable.Add(duty.ReloadAfter)
+	}
+	r.trials[v] = t
 	v.Pin(true)
 }
 
