@@ -142,6 +142,40 @@ func TestTheVerifierPageSaysWhatIsWrongWithItsFiles(t *testing.T) {
 	page.await("#verdict", "One request file")
 }
 
+func TestTheVerifierPageKeepsNoRefusedFileAsTheRequest(t *testing.T) {
+	t.Parallel()
+	u := &users{Network: &e2e.Network{Dir: t.TempDir()}}
+	u.Run(t, 0, nil, "page")
+	page := openTab(t, "file://"+u.Path("verify.html"), "file://", 900)
+	refusal := []byte(`{"status": 404, "detail": "you have no request with that ID"}`)
+	for _, files := range [][]string{{"claim.receipt"}, {"results.jsonl"}, {"a.json", "b.json"}} {
+		for i, name := range files {
+			files[i] = u.write(t, name, refusal)
+		}
+		page.drop(files...)
+		page.drop(u.write(t, "next.receipt", []byte("any")))
+		if chosen := page.await("#chosen", "next.receipt"); chosen != "next.receipt" {
+			t.Fatalf("after %v it checks %s", files, chosen)
+		}
+		page.do(chromedp.Reload())
+	}
+}
+
+func TestTheLivePageSaysAtOnceThatItsGatewayIsSlow(t *testing.T) {
+	t.Parallel()
+	n := e2e.StartNetworkOn(t, "--stores 1")
+	page := openTab(t, n.Layout.Gateways[0]+"/admin", n.Layout.Gateways[0]+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", n.Layout.AdminToken)
+	page.do(chromedp.Click("#login button"))
+	page.await("#figures", "age of the oldest that is not bulk", "backlog of work that is not bulk")
+	page.evaluate(`window.fetch = () => new Promise(() => {})`) // which never times out either
+	page.await("#trouble", "has not answered")
+	if summary := page.text("#summary"); summary != "" {
+		t.Errorf("it still says %q", summary)
+	}
+}
+
 func TestTheLivePageWarnsOfAGatewayThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	n := e2e.StartNetworkOn(t, "--stores 1")

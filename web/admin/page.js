@@ -39,8 +39,8 @@ const panels = {
       figure(count(scheduler.open), "open requests"),
       ...["live", "standard", "bulk"].map((name) => figure(count(scheduler.open_by_class?.[name] ?? 0), `of them ${name}`)),
       figure(count(scheduler.open_jobs), "open jobs"),
-      figure(seconds(scheduler.oldest_seconds), "age of the oldest", scheduler.oldest_seconds > deadline ? "bad" : ""),
-      figure(seconds(scheduler.backlog_seconds), "backlog of work"),
+      figure(seconds(scheduler.oldest_seconds), "age of the oldest that is not bulk", scheduler.oldest_seconds > deadline ? "bad" : ""),
+      figure(seconds(scheduler.backlog_seconds), "backlog of work that is not bulk"),
       figure(count(late), `late, of the last ${count(all)}`, late ? "bad" : ""),
       figure(seconds(status.target_latency_seconds), "target latency"),
       figure(`${count(status.bytes_per_day / 1e9)} GB`, "a day in each store, at this rate"),
@@ -145,11 +145,19 @@ function askForToken(reason) {
   $("token").focus();
 }
 
+// doubt takes back all that says that the cluster is well.
+function doubt(reason) {
+  $("summary").replaceChildren();
+  $("trouble").textContent = reason;
+  $("live").className = "stale";
+}
+
 let timer;
 
 async function poll() {
   const token = sessionStorage.getItem("token");
   if (!token) return askForToken("");
+  const overdue = setTimeout(doubt, 3000, "This gateway has not answered for 3 s. Still waiting.");
   try {
     const response = await fetch("v1/admin/overview", {
       headers: { Authorization: `Bearer ${encodeURI(token)}` }, signal: AbortSignal.timeout(10_000),
@@ -162,9 +170,9 @@ async function poll() {
     $("live").hidden = !response.ok;
     $("login").hidden = response.ok; // since it may be unable to check this token
   } catch (error) {
-    $("summary").replaceChildren();
-    $("trouble").textContent = `This gateway does not answer (${error.message}). Trying again.`;
-    $("live").className = "stale";
+    doubt(`This gateway does not answer (${error.message}). Trying again.`);
+  } finally {
+    clearTimeout(overdue);
   }
   clearTimeout(timer);
   timer = setTimeout(poll, 1000);

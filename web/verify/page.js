@@ -27,7 +27,8 @@ let receipt = null, request = null, inclusion = null, latest = 0;
 // kindOf goes by how a file begins, since an editor or a mail program may have renamed it, and then by its name.
 async function kindOf(file) {
   const start = await file.slice(0, 256).text().catch(() => "");
-  if (/^[\s\0\ufffd]*\{/.test(start)) return "request"; // which may be in UTF-16
+  // A request may be in UTF-16. JSON under a receipt's name is most likely a gateway's refusal, which was saved in its place.
+  if (/^[\s\0\ufffd]*\{/.test(start) && !/\.receipt$/i.test(file.name)) return "request";
   if (start.startsWith("c2sp.org/tlog-proof") || /\.(tlog-proof|inclusion)$/i.test(file.name)) return "inclusion";
   return /\.(jsonl?|csv|tsv|parquet)$/i.test(file.name) ? "request" : "receipt";
 }
@@ -35,7 +36,7 @@ async function kindOf(file) {
 let choosing = Promise.resolve(); // so that two drops count in their order
 
 function choose(files, hasFolder = false) {
-  const isList = (file) => /(^|\.)receipts\.jsonl(\.zst)?$/i.test(file.name);
+  const isList = (file) => /(^|\.)(receipts|results)\.jsonl(\.zst)?$/i.test(file.name);
   latest++;
   $("verdict").className = "";
   $("verdict").replaceChildren("Checking…");
@@ -45,8 +46,8 @@ function choose(files, hasFolder = false) {
     const [receipts, requests, inclusions] = ["receipt", "request", "inclusion"].map((kind) => files.filter((_, i) => kinds[i] === kind));
     // A request or inclusion file stays until it is removed or replaced. If a new receipt made the page
     // forget it, the verdict could be green for a claim that was never checked.
-    request = requests[0] ?? request;
-    inclusion = inclusions[0] ?? inclusion;
+    if (requests.length === 1) [request] = requests;
+    if (inclusions.length === 1) [inclusion] = inclusions;
     if (receipts.length > 1) return refuse("too-many");
     if (requests.length > 1 || inclusions.length > 1) return refuse("too-many-others");
     receipt = receipts[0] ?? receipt;

@@ -103,3 +103,19 @@ func TestOneIDTakesOneOfTwoCallsThatRace(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOperatorsPageCountsEachRefusedSubmissionOnce(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", "{").is(400)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2, 3")).is(400)
+	g.call(alice, "POST /v2/models/fraud/infer", "{").is(400)
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+	h.StopStore("store-1")
+	until(g.lease.Lost)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(503)
+	if counts := g.handlers.metrics.Activity(time.Now()).Tenants[alice]; len(counts) != 2 || counts["invalid"] != 3 || counts["unavailable"] != 1 {
+		t.Error("the counts are", counts)
+	}
+}

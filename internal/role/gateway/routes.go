@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -67,10 +68,15 @@ func (rt route) spending(err error) spending.Kind {
 	switch {
 	case err != nil || !slices.Equal(rt.access, tenants):
 		return spending.Free
-	case rt.method == http.MethodPut || strings.HasSuffix(rt.path, "/infer") || rt.path == grpcInferPath:
+	case rt.submits():
 		return spending.Submitting
 	}
 	return spending.Serving
+}
+
+// submits reports whether the route brings a tenant's work.
+func (rt route) submits() bool {
+	return slices.Equal(rt.access, tenants) && (rt.method == http.MethodPut || strings.HasSuffix(rt.path, "/infer") || rt.path == grpcInferPath)
 }
 
 // handlers are the groups of calls. None of them knows of another.
@@ -243,6 +249,12 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 		if span.IsRecording() {
 			r = r.WithContext(traced)
 		}
+		countRefusal := func(string, error) {}
+		if rt.submits() {
+			var watched context.Context
+			watched, countRefusal = g.handlers.metrics.WatchSubmission(r.Context())
+			r = r.WithContext(watched)
+		}
 		c := g.newCall(w, r)
 		defer c.Release()
 		c.TakeTurn = func(cost time.Duration) { edge.TakeTurn(r, c.Tenant, cost) }
@@ -264,6 +276,7 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 		if err == nil {
 			err = g.dateAbsence(c, rt.handle(c))
 		}
+		countRefusal(c.Tenant, err)
 		if c.BrokenOff {
 			if r.Context().Err() == nil {
 				g.log.warnSometimes("breaking off an answer", "call", name, "error", err)

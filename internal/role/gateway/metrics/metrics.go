@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -96,27 +97,46 @@ func HungUp(ctx context.Context) bool { return errors.Is(limit.Callers(ctx).Err(
 
 // ObserveSubmission counts a well-formed submission by what became of it. The operator's page counts its requests, as far as they were read.
 func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, requests int, status store.Status, err error) {
+	if observed, ok := ctx.Value(observedKey{}).(*atomic.Bool); ok {
+		observed.Store(true)
+	}
 	answer := "accepted"
 	if err != nil {
-		switch problem.Explain(err).Kind {
-		case problem.NoRoom:
-			answer = "busy"
-		case problem.Conflict:
-			answer = "conflict"
-		case problem.Unavailable:
-			answer = "unavailable"
-			if HungUp(ctx) {
-				answer = "abandoned"
-			}
-		default:
-			answer = "invalid"
-		}
+		answer = refusalName(ctx, err)
 	} else if !status.Fresh {
 		answer = "duplicate"
 	}
 	m.submissions.WithLabelValues(answer).Inc()
 	m.tenantSubmissions.WithLabelValues(tenant, answer).Inc()
 	m.recent.record(time.Now(), tenant, answer, requests)
+}
+
+type observedKey struct{}
+
+// WatchSubmission returns the context for a call that submits. If the call ends with an error before ObserveSubmission has seen it, as
+// one does that is malformed or finds no lease, ended counts it for the operator's page.
+func (m *Metrics) WatchSubmission(ctx context.Context) (_ context.Context, ended func(tenant string, err error)) {
+	observed := new(atomic.Bool)
+	return context.WithValue(ctx, observedKey{}, observed), func(tenant string, err error) {
+		if err != nil && !observed.Load() && tokens.RoleOf(tenant) == api.Tenant {
+			m.recent.record(time.Now(), tenant, refusalName(ctx, err), 1)
+		}
+	}
+}
+
+func refusalName(ctx context.Context, err error) string {
+	switch problem.Explain(err).Kind {
+	case problem.NoRoom:
+		return "busy"
+	case problem.Conflict:
+		return "conflict"
+	case problem.Unavailable:
+		if HungUp(ctx) {
+			return "abandoned"
+		}
+		return "unavailable"
+	}
+	return "invalid"
 }
 
 // CountClass counts the requests of a class that were given room, and those that found none.
