@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // stuck returns a gateway that answers no submission until release is called.
@@ -125,5 +126,28 @@ func TestAnOverloadIsNotMultipliedByTheGateways(t *testing.T) {
 	}
 	if n := calls.Load(); n > 2*tries {
 		t.Errorf("%d refused requests took %d calls", tries, n)
+	}
+}
+
+func TestALiveRequestPassesItsTenantsStandardOnes(t *testing.T) {
+	knownbug.Expect(t, "LIM3")
+	standard, live := *proved().requests[0], *proved().requests[1]
+	standard.ServiceClass, live.ServiceClass = "standard", "live"
+	ctx, release := context.WithCancel(t.Context())
+	defer release()
+	held := make(chan bool, client.MaxSubmitting)
+	c := connect((&gateway{before: func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.URL.Path == "/v1/requests/"+standard.ID {
+			held <- true
+			<-ctx.Done()
+		}
+		return false
+	}}).start(t))
+	for range client.MaxSubmitting {
+		go func() { c.TrySubmit(ctx, &standard); held <- false }()
+		<-held
+	}
+	if _, err := c.TrySubmit(ctx, &live); err != nil {
+		t.Error(err)
 	}
 }

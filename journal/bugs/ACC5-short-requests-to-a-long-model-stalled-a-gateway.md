@@ -10,4 +10,4 @@
 
 **Test.** `TestAShortClaimDoesNotPayForTheLongest`, which failed before.
 
-**Still open.** With `least_length`, a small body becomes its class's codes, which are hashed before the rate is checked, and not charged to the tenant's memory. Nothing has been tried for that.
+**Still open.** With `least_length`, a small body becomes its class's codes, which are hashed before the rate is checked, and not charged to the tenant's memory. No fix has been tried for that. `TestARequestIsChargedForTheClassThatItAsksFor` is marked as expected to fail.

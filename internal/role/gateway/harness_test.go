@@ -136,10 +136,17 @@ func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *rec
 	if outputs == nil {
 		outputs = []receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25}, {Name: "z", Datatype: "INT8", Shape: []int{1, 1}}}
 	}
+	classes := []receipt.Class{{Rows: 16}}
+	if input.Lengths != nil {
+		classes = nil
+	}
+	for _, length := range input.Lengths {
+		classes = append(classes, receipt.Class{Rows: 16, Slices: 1, Length: length})
+	}
 	card, err := receipt.NewCard(receipt.Card{
 		Inputs:  []receipt.Port{input},
 		Outputs: outputs,
-		Classes: []receipt.Class{{Rows: 16}},
+		Classes: classes,
 		Levels:  []receipt.Level{receipt.RootLevel()},
 	})
 	h.must(err)

@@ -12,9 +12,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/contact"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // oneCard is stores that have only a card.
@@ -78,4 +80,23 @@ func TestASlowDatabaseHasTheTimeToSayThatAnIDIsNew(t *testing.T) {
 			t.Errorf("the refusal is %v", err)
 		}
 	})
+}
+
+func TestARequestIsChargedForTheClassThatItAsksFor(t *testing.T) {
+	knownbug.Expect(t, "ACC5")
+	const width, budget = 448, 256 << 10
+	card, err := receipt.NewCard(receipt.Card{
+		Inputs:  []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, receipt.Varying, width}, Lengths: []int{16, 2048}, Scale: 1}},
+		Outputs: cardOfOneValue(t).Outputs,
+		Classes: []receipt.Class{{Rows: 16, Slices: 1, Length: 16}, {Rows: 16, Slices: 1, Length: 2048}}, Levels: []receipt.Level{receipt.RootLevel()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	in := &Intake{Catalog: catalog.New(oneCard{card: card}), Limits: func(string) tokens.Limits { return tokens.Limits{} }}
+	request := &receipt.Request{ID: "a", Model: "m", LeastLength: 2048, Inputs: []receipt.Tensor{{Name: "x", Datatype: "FP32", Shape: []int{1, 1, width}, Data: make([]float64, width)}}}
+	s := NewSubmission("acme", request, new(quota.NewBudget(budget, 1).Charge("acme")))
+	if r, err := in.quantize(t.Context(), s, store.Version{Model: card.Commitment(), Since: 1}); err != errNoRoom {
+		t.Errorf("it holds %d bytes of codes in a budget of %d: %v", len(r.Codes), budget, err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
@@ -86,5 +87,66 @@ func TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart(t *testing.T) {
 	host.speed = speed
 	if refused := refusedAfterAMinute(); refused > usually+0.01 {
 		t.Errorf("a minute later it refuses %.0f%% of its load, where it refused %.0f%%", 100*refused, 100*usually)
+	}
+}
+
+func TestOneTenantsBurstLeavesAnotherInLine(t *testing.T) {
+	knownbug.Expect(t, "LIM4")
+	medianBesideAFloodOf := func(flooded int) float64 {
+		s := newQuickSim(t, 1)
+		for end := s.now.Add(10 * time.Second); s.now.Before(end); s.advance() {
+			for range s.arrivals(5) {
+				s.submitAs(0, s.models[0], service.Live, time.Second)
+			}
+			for range s.arrivals(15_000) {
+				s.submitAs(1, s.models[flooded], service.Live, time.Second)
+			}
+		}
+		s.drain()
+		return s.waits(func(k kind) bool { return k.tenant == "0" }).p50
+	}
+	if same, twin := medianBesideAFloodOf(0), medianBesideAFloodOf(1); same > 1.5*twin {
+		t.Errorf("the median is %.2f s beside a flood of the same version, and %.2f s beside one of its twin", same, twin)
+	}
+}
+
+// Dispatch counts on a trial's task to make way for an in-line task, but a trial's never does.
+func TestInLineCallsKeepTheirWaitBesideATrial(t *testing.T) {
+	knownbug.Expect(t, "DES6")
+	p99 := func(publishing bool) float64 {
+		s := newQuickSim(t, 1)
+		s.kill(s.provers[2:]...)
+		s.idle(10 * time.Second)
+		large := stacked(20, 20, 0.05, 6, 8)
+		if publishing {
+			s.startPublishing(large)
+		}
+		s.serve(30*time.Second, func() {
+			if publishing {
+				s.planner.Try(s.now, large.digest)
+			}
+		})
+		return s.inLine().p99
+	}
+	if beside, alone := p99(true), p99(false); beside > 1.25*alone {
+		t.Errorf("their p99 is %.2f s beside trials of a large model, and %.2f s alone", beside, alone)
+	}
+}
+
+// Each prover is judged against the fastest, so beside one that is, or only seems, over twice as fast, all the others count as slow.
+func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
+	knownbug.Expect(t, "DES8")
+	p99 := func(speed float64) float64 {
+		provers := separate(24, 4)
+		provers[0].host.speed = speed
+		s := newCluster(t, 1, prompt, provers)
+		s.mustPublish(sixtyMillion(0))
+		s.run(3000, 20*time.Second)
+		s.reset()
+		s.run(3000, 30*time.Second)
+		return s.quantile(0.99)
+	}
+	if beside, equal := p99(3), p99(1); beside > 1.25*equal {
+		t.Errorf("the p99 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
 	}
 }

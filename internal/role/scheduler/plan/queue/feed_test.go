@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestACancellationDoesNotWaitForTheLinesThatHaveStarted(t *testing.T) {
@@ -52,5 +53,27 @@ func TestAnUrgentJobIsLoadedBesideThoseThatAreDueLater(t *testing.T) {
 		if feeds := table.Feeds(now, map[*Queue]int{q: 256}); len(feeds) != want {
 			t.Errorf("for a job that is due in %v, the feeds are %v", due, feeds)
 		}
+	}
+}
+
+// Other tenants' bulk jobs start behind every line that has been loaded.
+func TestAJobOfShortAndLongLinesIsLoadedOneBatchAhead(t *testing.T) {
+	knownbug.Expect(t, "REC3")
+	const batch = 256
+	table, now := NewTable(), time.Unix(1_700_000_000, 0)
+	short, mean, long := [32]byte{1}, [32]byte{2}, [32]byte{3}
+	rows := map[*Queue]int{table.Queue(short): batch, table.Queue(mean): batch, table.Queue(long): batch}
+	job := Job{Key: Key{ID: "night"}, Model: mean, Class: service.Bulk, Due: now.Add(time.Hour), Unloaded: 20 * batch}
+	table.SetJob(job)
+	for feeds := table.Feeds(now, rows); len(feeds) > 0; feeds = table.Feeds(now, rows) {
+		for range feeds[0].Lines {
+			job.Unloaded--
+			table.Add(now, Request{Key: Key{ID: strconv.Itoa(job.Unloaded)}, Job: "night", Model: [][32]byte{short, long}[job.Unloaded%2], Class: service.Bulk}, 0)
+		}
+		table.Fed(now, job)
+		table.SetJob(job)
+	}
+	if loaded := 20*batch - job.Unloaded; loaded > len(rows)*batch {
+		t.Errorf("%d lines are loaded", loaded)
 	}
 }

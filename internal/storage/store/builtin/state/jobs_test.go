@@ -4,8 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestATenantsWaitingBytesAreBounded(t *testing.T) {
@@ -78,5 +80,20 @@ func TestACommitOnItsWayDecidesNoLineThatIsGivenUp(t *testing.T) {
 	late := s.commitOf(lineOf(1))
 	if s.do(Command{GiveUp: &GiveUp{Pieces: []store.Digest{piece}}}); !s.do(late).Refused {
 		t.Error("a tenant may have been told that the job is lost, and its line has an outcome")
+	}
+}
+
+// Every store also lists all the open jobs' pieces again at each such change.
+func TestTheNewsOfOneJobDoesNotGrowWithTheOpenJobs(t *testing.T) {
+	knownbug.Expect(t, "LIM5")
+	s := begin(t)
+	var sizes []int
+	for id := range 500 {
+		since := s.Meta().Jobs
+		s.acceptJob(id, 0)
+		sizes = append(sizes, len(codec.Marshal(read(s.Machine, func(v *View) (*store.JobNews, error) { return v.JobNews(since) }))))
+	}
+	if first, last := sizes[0], sizes[len(sizes)-1]; last > 2*first {
+		t.Errorf("the news of the first job has %d bytes, and of the last %d", first, last)
 	}
 }
