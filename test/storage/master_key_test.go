@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/test/e2e"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // One store is restored in the operator's folder, and the others on a host that has no master key.
@@ -228,5 +229,24 @@ func TestNoDraftKeepsARetiredKey(t *testing.T) {
 		if _, err := os.Stat(e.Path(folder + durable.TempPrefix + name + "-1")); err == nil {
 			t.Errorf("a draft of %s is left", file)
 		}
+	}
+}
+
+// The user's own copy of the restrictions knows of the retirement, but only a go-on reads that.
+func TestAClusterThatIsPutBackPastAMasterKeySaysSo(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KNO21")
+	e := startEmpty(t, "builtin")
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster") // which makes a keyring
+	e2e.Check(t, e.Close())
+	e2e.Check(t, exec.Command("cp", "-a", e.Path("cluster"), e.Path("copy")).Run())
+	e.StartAll(t)
+	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("present.key")))
+	e2e.Check(t, e.Close())
+	e2e.Check(t, os.RemoveAll(e.Path("cluster")))
+	e2e.Check(t, os.Rename(e.Path("copy"), e.Path("cluster")))
+	e.StartAll(t)
+	if said, err := e.Command(t.Context(), "status --dir cluster").CombinedOutput(); !bytes.Contains(said, []byte("retired")) {
+		t.Errorf("it runs under the retired key, and status says (%v):\n%s", err, said)
 	}
 }

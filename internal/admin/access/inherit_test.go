@@ -11,9 +11,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/storage/grant"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
@@ -121,5 +123,21 @@ func TestATenantThatWasAddedAgainKeepsItsNewTokenInAMove(t *testing.T) {
 	must(deploy.Init(dir, deploy.Plan{From: must(deploy.Load(c.Dir)), FromTenants: []string{"insurer-01"}, Stores: 1, Gateways: 1, Deadline: c.Deadline.Duration}))
 	if _, ended := Inherited(t.Context(), dir, backup); len(ended) > 0 {
 		t.Error("the restore would revoke", ended)
+	}
+}
+
+func TestARevokedGatewayHasNoKeyThatIsStillInUse(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KNO22")
+	c := storetest.Start(t, deploy.Plan{Gateways: 2})
+	logKey := func(gateway string) string {
+		var keys pki.Keys
+		must(0, cluster.ReadJSON(c.Config(gateway).Keys, &keys))
+		return string(must(json.Marshal(keys.LogKeys)))
+	}
+	stolen := logKey("gateway-2")
+	must(0, RevokeNode(t.Context(), c.Dir, cluster.Gateway, "gateway-2"))
+	if logKey("gateway-1") == stolen {
+		t.Error("it has the key that still signs the log")
 	}
 }
