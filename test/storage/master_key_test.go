@@ -175,15 +175,7 @@ func TestAClusterThatIsRestoredUnderARetiredMasterKeyIsNotReady(t *testing.T) {
 
 func TestAGoOnFailsIfTheFolderHasGoneBackPastAMasterKeyWithTheStores(t *testing.T) {
 	t.Parallel()
-	e := startEmpty(t, "builtin")
-	e.Run(t, 0, nil, "keys replace master-key --dir cluster") // which makes a keyring
-	e2e.Check(t, e.Close())
-	e2e.Check(t, exec.Command("cp", "-a", e.Path("cluster"), e.Path("copy")).Run())
-	e.StartAll(t)
-	e.Run(t, 0, nil, "keys replace master-key --dir cluster --master-key", writeKey(t, e.Path("present.key")))
-	e2e.Check(t, e.Close())
-	e2e.Check(t, os.RemoveAll(e.Path("cluster")))
-	e2e.Check(t, os.Rename(e.Path("copy"), e.Path("cluster")))
+	e := putBackPastAMasterKey(t)
 	for _, store := range e.Nodes(cluster.Store)[:2] {
 		e2e.Check(t, e.Start(store.Name))
 	}
@@ -236,6 +228,15 @@ func TestNoDraftKeepsARetiredKey(t *testing.T) {
 func TestAClusterThatIsPutBackPastAMasterKeySaysSo(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "KNO21")
+	e := putBackPastAMasterKey(t)
+	e.StartAll(t)
+	if said, err := e.Command(t.Context(), "status --dir cluster").CombinedOutput(); !bytes.Contains(said, []byte("retired")) {
+		t.Errorf("it runs under the retired key, and status says (%v):\n%s", err, said)
+	}
+}
+
+// putBackPastAMasterKey returns a stopped cluster whose folder and disks are from before its master key became present.key.
+func putBackPastAMasterKey(t *testing.T) encrypted {
 	e := startEmpty(t, "builtin")
 	e.Run(t, 0, nil, "keys replace master-key --dir cluster") // which makes a keyring
 	e2e.Check(t, e.Close())
@@ -245,8 +246,5 @@ func TestAClusterThatIsPutBackPastAMasterKeySaysSo(t *testing.T) {
 	e2e.Check(t, e.Close())
 	e2e.Check(t, os.RemoveAll(e.Path("cluster")))
 	e2e.Check(t, os.Rename(e.Path("copy"), e.Path("cluster")))
-	e.StartAll(t)
-	if said, err := e.Command(t.Context(), "status --dir cluster").CombinedOutput(); !bytes.Contains(said, []byte("retired")) {
-		t.Errorf("it runs under the retired key, and status says (%v):\n%s", err, said)
-	}
+	return e
 }
