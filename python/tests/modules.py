@@ -174,6 +174,20 @@ class Exports(unittest.TestCase):
                 module = Net(lambda x: x, "an index", lambda h, name=name: RULES[name](h, 12).amax(1))
                 unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
 
+    def test_so_is_a_rule_for_one_line_whose_limit_no_sample_reaches(self) -> None:
+        for name, rule in {"a jump": lambda x: x + (x > 500), "a cap": lambda x: x.clamp(max=500)}.items():
+            with self.subTest(name), self.assertRaisesRegex(sliceproof.Refused, "differs from its forward"):
+                module = Net(lambda x, rule=rule: rule(x) if x.shape[1] == 1 else x, "an index", lambda h: h.mean(1))
+                unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
+
+    def test_floats_may_be_divided_by_a_whole_number(self) -> None:
+        class Weeks(torch.nn.Module):
+            def forward(self, days: Any) -> Any:
+                return torch.cat([days[:, :1] // 7, days % 7], 1)
+
+        samples, later = ([{"days": np.float32(days)} for days in rows] for rows in (self.random.uniform(0, 99, (5, 2)), [[14, 13.5], [0, -1]]))
+        self.check(self.drawn(Weeks(), samples, later), 0)
+
     def test_a_mask_that_hides_every_token_has_the_modules_answer_in_floats(self) -> None:
         module = transformers.BertForSequenceClassification(TINY).eval()
         samples = [{"input_ids": self.random.integers(0, 9, 4), "attention_mask": np.int64([1, 1, 1, 0])} for _ in range(5)]

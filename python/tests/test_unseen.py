@@ -115,6 +115,13 @@ class Jumps(Case):
                 drawn = with_term(f"{random_lengths.AMOUNT} o1 = Slice(money, one, two, one) o = Sub(amount, o1)", later, ending=ending, worths=f32([[2, -2, 1]]))
                 self.check(drawn, marked=2)
 
+    def test_so_are_small_amounts_that_a_normalization_would_magnify(self) -> None:
+        later = [{"money": amounts} for amounts in ([2.4, 11], [0.5, 3.2], [2400, 11], [900, 4000])]
+        for step in "LpNormalization(money)", "LayerNormalization(o1, gain)":
+            with self.subTest(step):
+                spread = f"o1 = MatMul(money, wide) o2 = {step} o = MatMul(o2, {'pair' if 'money' in step else 'narrow'})"
+                self.check(with_term(spread, later, wide=normal(2, WIDTH), narrow=normal(WIDTH, 1) / 4), marked=2)
+
     def test_a_near_tie_of_classes_is_marked(self) -> None:
         """An amount moves the first score across the greatest of the others, in small steps."""
         term = f"{random_lengths.AMOUNT} o = Div(amount, large)"

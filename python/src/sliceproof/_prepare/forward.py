@@ -1,7 +1,7 @@
 """Holding a module's export to its own forward. What follows holds the new file to that export."""
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,7 +19,7 @@ from .writer import session_with
 _NEAR = 1e-4  # of an output's size. Two libraries' float32 sums differ by far less, and a misread step by far more
 _WORK = 1 << 36  # products, which the samples may take in all. So may the requests that are made of them
 _MAX_TRIED, _LEAST_TRIED, _MAX_VALUES = 1000, 8, 1 << 20
-_MAX_ODD = 300
+_MAX_ODD, _TINY = 300, 1e-30
 _LEAST_VARYING, _MAX_BATCH, _BATCH_VALUES = 32, 500, 1 << 17  # However large the model is, so many samples are tried.
 _DOUBTS = ["it draws random numbers, or a row's answer depends on the others in the batch"]
 
@@ -29,6 +29,7 @@ class Lengths:
     axes: Mapping[str, int]
     greatest: int
     untraced: Sequence[int]  # those at which the module doesn't do as its export does
+    numbers: Callable[[Request], set[float]]  # those that forward computes with for a request, in the branches that this takes
 
 
 def tried(weights: int, rows: Mapping[str, Any], varies: bool) -> tuple[int, Array]:
@@ -78,6 +79,16 @@ def _together(forward: Model, samples: Sequence[Request], some: Array) -> list[A
         return list(Trials.of("", Kind.SAMPLES, samples, forward).ask(some))
 
 
+def _odd(samples: Sequence[Request], constants: Sequence[float], count: int, forward: Model) -> list[Trials]:
+    """The nearest neighbours of 0 would underflow in any quotient, so those tried are a little further off."""
+
+    def normal(x: Array) -> Array:
+        return np.where((x != 0) & (np.abs(x) < _TINY), np.copysign(_TINY, x), x).astype(x.dtype) if x.dtype.kind == "f" else x
+
+    groups = made.odd(samples, constants, min(count, _MAX_ODD), forward)
+    return [Trials.of(each.what, each.kind, [{name: normal(x) for name, x in request.items()} for request in each.requests], forward) for each in groups]
+
+
 def _of_lengths(forward: Model, samples: Sequence[Request], lengths: Lengths, constants: Sequence[float], count: int) -> list[Trials]:
     """Raises Unsupported if the module branches on the length. Many have a shortcut for one position, which is therefore only tried the more."""
     (longest,) = ladder.requests(samples, lengths.axes, [lengths.greatest])
@@ -91,7 +102,10 @@ def _of_lengths(forward: Model, samples: Sequence[Request], lengths: Lengths, co
     groups = ladder.trials(samples, lengths.axes, rungs, forward)
     if 1 in lengths.untraced:
         lone = [{**each, **{name: each[name][:, [i]] for name in lengths.axes}} for each in samples for i in {0, ladder.length_of(each, lengths.axes) - 1}]
-        groups += [Trials.of("requests of the length 1", Kind.ODD, lone, forward), *made.odd(lone, constants, min(count, _MAX_ODD), forward)]
+        groups += [Trials.of("requests of the length 1", Kind.ODD, lone, forward), *_odd(lone, constants, count, forward)]
+        # The export lacks the constants of that branch. One that is a cap shows only some way beyond it.
+        if own := sorted(c for c in lengths.numbers(lone[0]) - lengths.numbers(longest) if 0 < abs(c) < EXACT):
+            groups += _odd(lone, [c * times for c in own for times in (1, 2, 0.5)], count, forward)
     return groups
 
 
@@ -114,7 +128,7 @@ def compare(model: onnx.ModelProto, forward: Model, samples: Sequence[Request], 
         runs = zip(forward(request), file(request), shaken(request), strict=True)
         return [np.where(moved == ours, theirs, theirs + (moved - ours) if theirs.dtype.kind == "f" else moved) for theirs, ours, moved in runs]
 
-    groups += made.odd(samples, constants, min(count, _MAX_ODD), forward)
+    groups += _odd(samples, constants, count, forward)
     names = [value.name for value in model.graph.output]
     verdict = comparison.compare(file, groups, names, OfSize(tolerance or _NEAR), subject="its forward", shaken=with_other_last_bits, doubts=_DOUBTS)
     greatest = max(accuracy.greatest or 0 for accuracy in verdict.outputs.values())

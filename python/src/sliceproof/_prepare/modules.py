@@ -237,8 +237,9 @@ def export(
         example = ladder.at_length(requests[0], axes, max(_LEAST_TRACED, ladder.length_of(requests[0], axes))) if axes else requests[0]
         first = named(example)
         model, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
-        untraced = importlib.import_module(".tracing", __package__).untraced(program, max_length) if max_length else []
-        note = forward.compare(model, answer, requests, work, tolerance, forward.Lengths(axes, max_length, untraced) if max_length else None)
+        tracing = importlib.import_module(".tracing", __package__)
+        lengths = forward.Lengths(axes, max_length, tracing.untraced(program, max_length), functools.partial(tracing.numbers, answer)) if max_length else None
+        note = forward.compare(model, answer, requests, work, tolerance, lengths)
     if list(first) == ["prediction"]:
         _name_probabilities(model, first["prediction"])
     return Export(model, samples, columns, note)

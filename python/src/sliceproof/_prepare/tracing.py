@@ -3,6 +3,7 @@
 This imports PyTorch, so it is imported only for a module.
 """
 
+import contextlib
 import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
@@ -83,6 +84,20 @@ class Tracing(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
                 is_whole = torch.floor(b) == b if _is_floats(b) else False
                 require((torch.floor(a / b) != a / b) | (a == 0) | is_whole, "divides by a fraction, and rounding decides the quotient")
         return function(*args, **kwargs)
+
+
+def numbers(forward: Callable[[Any], Any], request: Any) -> set[float]:
+    """Collects the single numbers that a module gives its operators for one request. It may refuse that."""
+    found = set[float]()
+
+    class Noting(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+        def __torch_function__(self, function: Callable[..., Any], types: Any, args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None) -> Any:
+            found.update(float(x) for x in (*args, *(kwargs or {}).values()) if isinstance(x, (int, float)) or _is_floats(x) and not x.ndim)
+            return function(*args, **kwargs or {})
+
+    with contextlib.suppress(Exception), Noting():
+        forward(request)
+    return found
 
 
 def untraced(program: Any, max_length: int) -> list[int]:

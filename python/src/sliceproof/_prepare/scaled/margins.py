@@ -1,4 +1,4 @@
-"""Marking the results that an activation's error could decide: those beside a jump, on a steep slope, or at a near tie of classes.
+"""Marking the results that an activation's error could decide: those beside a jump, on a steep slope, at a near tie of classes, or normalized from little.
 
 No precision gets such a step right for every request. So each has a margin, which is twice the greatest error of its operand in some requests.
 That error is measured with a file that ends in the operands.
@@ -23,6 +23,7 @@ _LEAST_TOKEN_JUMP = 1e-3  # of a function's greatest value
 _GRAIN = 2.0**-14  # of an operand's range: about the least error that it has
 _DECIDED = 4  # A softmax whose greatest score leads by this changes little.
 _FINEST, _DIGITS = 4, 13  # The scores of classes are rounded to these, so that the proof can take their maximum.
+_CLEAR = 16  # margins. A normalization of smaller values would magnify their errors to over 3% of the greatest
 _MAX_EXPONENT = 88  # The card's Exp takes no greater operand.
 
 # Returns, for each of some values of the original, its samples there and in the new file.
@@ -115,6 +116,19 @@ class Margins:
             gaps = p.sum("oz", raised.hi, (1, (top, "z")), (-1, (raised, "zo")))
             within = (margin + np.abs(samples.max(1)).max() * 2.0 ** (2 - _DIGITS)) / unit / 2**_FINEST + 2
             return _any(p, p.curve(gaps, 0, 9, middles(0, 9) <= within), 2), False  # No later step reads an output.
+
+        self._watch(gauge, mark)
+
+    def normalization(self, x: Real, gauge: Gauge | None, epsilon: float, centered: bool) -> None:
+        """Watches for a pooled value whose channels are all small. A feature's error is the same however small the feature is."""
+        p, n = self._p, x.shape[-1]
+
+        def mark(margin: float, samples: Array) -> tuple[codes.Coded, Array]:
+            least = _CLEAR * margin if epsilon < (_CLEAR * margin) ** 2 / n else 0  # A greater epsilon keeps the errors small.
+            # The mean is taken off by a layer, whose own error is far below the margin.
+            table = curves.Table.of(p, Function(sums.times_matrix(p, x, np.eye(n, dtype=np.float32) - 1 / n) if centered else x, np.abs))
+            sizes = np.abs(samples - centered * samples.mean(1, keepdims=True))
+            return _any(p, table.read(p, table.values < least), n), sizes.max(1) < least
 
         self._watch(gauge, mark)
 

@@ -124,7 +124,10 @@ class Lowering:
         for lookup, is_faint in faint.rows(t.source, epsilon, centered):
             if is_faint.any() and isinstance(index := self.value(lookup.source), Coded):
                 self.faults.append(replace(index, values=1.0 * is_faint.take(np.nan_to_num(index.values).astype(int) % len(is_faint))))
-        return sums.normalized(self.p, self.real(t.source), epsilon, centered)
+        x = self.real(t.source)
+        if x.token is None and any(map(self._features.has, g.ancestors([t.source]))):
+            self.margins.normalization(x, self.gauge(t.source), epsilon, centered)
+        return sums.normalized(self.p, x, epsilon, centered)
 
     def _apply(self, t: Tensor, original: Tensor) -> Value:
         args = [self._values[x] if isinstance(x, Tensor) else x for x in t.args]

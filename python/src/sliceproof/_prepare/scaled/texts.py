@@ -25,7 +25,7 @@ _MAX_MARKED, _MAX_BESIDE_JUMPS = 0.02, 0.5  # of the samples. Long before the la
 _WORST = 10  # times the tolerance: the error that one request may have
 _BRIEF = 8  # tokens, beside which features are tried
 _MAX_BRIEF = 100
-_CAUSES = "for a token that overflows or is faint, a mask that hides all, a place that it lacks, or a value beside a jump"
+_CAUSES = "for a token that overflows or is faint, a mask that hides all, a place that it lacks, a value beside a jump, or small features that it normalizes"
 
 
 class NoTransformer(Unsupported):
