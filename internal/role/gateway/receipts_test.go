@@ -177,13 +177,19 @@ func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 	h.finish(card, nil, "a")
 	outcome := g.call(alice, "GET /v1/requests/a", "").is(200).body
+	oneRow := rowsCall("b", 1, "[3, 4]")
+	h.infer(g, card, oneRow, "b")
+	inferred := g.call(alice, inferFraud, oneRow).is(200).body
 	h.WaitRedundant()
-	h.StopStore("store-1")
-	h.StopStore("store-2")
-	h.StartStore("store-2") // which can't vote without the first, and still confirms a lease
+	for _, name := range []string{"store-1", "store-2", "store-3"} { // all, or the last two could make a pact and go on
+		h.StopStore(name)
+	}
+	h.StartStore("store-2") // these can't vote without the first, and still confirm a lease
+	h.StartStore("store-3")
 	g = h.start()
 	until(func() bool { return !g.lease.Lost() })
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
+	g.call(alice, inferFraud, oneRow).is(200, inferred)
 }
 
 // An errandContext calls ended whenever a context that was derived from it is cancelled.

@@ -13,4 +13,4 @@ That also closes a way that needed no race: a PUT of `ID.0`, then one row as `ID
 
 **Tests.** `TestOneIDTakesOneOfTwoCallsThatRace`, and the conformance suite's "only one rival is accepted" on both kinds of storage. Each failed with the check taken out.
 
-**Cost.** The commit of an `infer` with its own ID looks up one more key. A new call of one row makes one read fewer before that.
+**Cost.** The commit of an `infer` with its own ID looks up one more key.

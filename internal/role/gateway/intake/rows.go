@@ -80,13 +80,19 @@ func (in *Intake) refuseIfRows(ctx context.Context, s *Submission) error {
 	if _, released := in.Released(s.header.Key); released || s.Crowded || s.Drawn {
 		return nil
 	}
+	// A known ID is answered first, since only a quorum can say that a row is absent.
+	s.rival = rowKey(s.header.Key, 0)
+	whole, err := in.Stores.Read(ctx, s.header.Key)
+	if err != nil || whole.Known() {
+		return err
+	}
 	for i := range 2 {
 		s.rival = rowKey(s.header.Key, i)
 		if row, err := in.Stores.Read(ctx, s.rival); err != nil || !row.Known() {
 			return err
 		}
 	}
-	_, err := in.refuseIfNew(ctx, s.header.Key, errConflict)
+	_, err = in.refuseIfNew(ctx, s.header.Key, errConflict)
 	return err
 }
 
