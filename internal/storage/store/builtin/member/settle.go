@@ -76,6 +76,11 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	if err := m.raiseKeyring(ctx, v); err != nil {
 		return err
 	}
+	return m.BeginBranch(ctx, v)
+}
+
+// BeginBranch commits a state.Barrier.
+func (m *Member) BeginBranch(ctx context.Context, v *voter.Voter) error {
 	barrier := &state.Barrier{}
 	if self := m.Peers.Self; v.Machine().Meta().OnlyOurs() {
 		barrier.Branch, barrier.Voted[self] = uint64(freshNonce()), m.Peers.Generations()[self]

@@ -15,6 +15,8 @@ package recovery
 //  3. If there is no such log, both sides have made promises. Nothing starts, and only an operator can choose.
 //  4. A store that has a proven point which the voters lack does not join them. It stops them, and holds a recovery.
 //     No store joins voters that have been stopped.
+//  5. A store whose last restart is not the best log's copies that log before it starts. The store may have applied entries of another
+//     history, with no promise among them. Raft never overwrites an applied entry, so a bare majority with that store would never settle.
 //
 // A store's word proves nothing against a log that has had no other restart since. Their histories can't have parted, so one of the two states
 // is wrong, as after an error of the memory. Copying that state could spread the error, so the stores' digests must decide.
@@ -109,6 +111,11 @@ func (r *Recovery) overrule() error {
 		}
 	}
 	return nil
+}
+
+// mustRealign is rule 5. A pact's stores have been voting together, and one that has gone back since is behind what the best log has applied.
+func (r *Recovery) mustRealign(store, best int) bool {
+	return r.without == 0 && r.gaps[store].restart.Has(best)
 }
 
 // where returns the stores of which f holds.

@@ -14,8 +14,9 @@ import (
 //
 //  1. no step of the protocol takes away the last copy of a promise that a store has applied,
 //  2. no join takes away the last copy of a promise that the voters have been stopped for,
-//  3. a recovery keeps every promise that any of its stores has proven, and every promise of the log that Raft's order prefers, and
-//  4. a recovery calls for the operator only if no log has all the promises that its stores have.
+//  3. a recovery keeps every promise that any of its stores has proven, and every promise of the log that Raft's order prefers,
+//  4. a recovery calls for the operator only if no log has all the promises that its stores have, and
+//  5. no recovery starts a store that has applied an entry which the best log lacks, since Raft could never bring that store into line.
 type shelvedWorld struct {
 	n             int
 	disks, shelf  [4]shelvedDisk
@@ -208,6 +209,8 @@ func (w *shelvedWorld) recover(absent Set, starts int) bool {
 				w.brokenByRule = 3
 			} else if c.Copy {
 				*d = best
+			} else if w.flaw == allRules && !best.log.extends(d.log.prefix(d.applied)) { // a flaw must show as a loss
+				w.brokenByRule = 5
 			}
 			d.term, w.voting, starts = modelTerm(c.Term), w.voting|1<<c.Store, starts-1
 			w.hasOverruled = w.hasOverruled || run.overruled != 0

@@ -85,7 +85,7 @@ type Call struct {
 	// Begins says that the recovery is going to begin Incarnation. It is set from when that is decided.
 	Begins bool `cbor:",omitempty"`
 	// BestLog is where the best log ends. A store that must Copy takes that log up to there, applied or not.
-	// It is set only in an Even cluster, and in a recovery that has overruled a log.
+	// It is set only in an Even cluster, and where a store gives up its own log by the rules of rollback.go.
 	BestLog Position `cbor:",omitzero"`
 
 	// Only an Even cluster uses the rest.
@@ -201,7 +201,7 @@ func (r *Recovery) Call() Call {
 			c.Store = c.Best
 		}
 		c.Copy, c.Remembers = r.mustCopy(c.Store, c.Best), r.remembers(c.Store)
-		if Even(r.stores) || r.overruled != 0 {
+		if Even(r.stores) || r.overruled != 0 || r.logs[c.Store].Log != (Position{}) && r.mustRealign(c.Store, c.Best) {
 			c.BestLog = r.logs[c.Best].Log
 		}
 	}
@@ -215,7 +215,7 @@ func (r *Recovery) mustCopy(store, best int) bool {
 	switch {
 	case store == best:
 		return false
-	case own.Incarnation != r.next || own.Log == Position{}:
+	case own.Incarnation != r.next || own.Log == Position{} || r.mustRealign(store, best):
 		return true
 	case Even(r.stores):
 		return !r.remembers(store) && own.Log.Before(r.logs[best].Log)

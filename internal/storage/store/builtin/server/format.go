@@ -8,11 +8,26 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/voter"
 )
 
 // raiseFormat answers builtin.FormatCall.
 func (s *server) raiseFormat(ctx context.Context, to store.Format) (store.Format, error) {
+	// Stores may run through a migration, and began no branch on the earlier format. If their disks went back and were migrated again, both
+	// histories would have their promises in one branch. The migration's own promises stay out of the new branch, since they repeat.
+	if to == store.CurrentFormat {
+		if _, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.None, _ error) {
+			if err := v.Sync(ctx); err != nil { // so that this store knows that the migration has begun
+				return none, err
+			}
+			return none, s.member.BeginBranch(ctx, v)
+		}); err != nil {
+			return 0, err
+		}
+	}
 	if to != store.Unnumbered {
 		if _, err := s.propose(ctx, state.Command{Format: &to}); err != nil {
 			return 0, err

@@ -4,7 +4,9 @@ import (
 	"os"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
@@ -84,6 +86,42 @@ func TestPuttingTheNewerDisksBackLosesNothing(t *testing.T) {
 			expectKept()
 		})
 	}
+}
+
+// The newer log is the best by Raft's order, so no log is overruled. But the other stores have applied entries that the newer log lacks.
+func TestOneNewerDiskInALaterTermIsEnough(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	goBacks := []func(){d.backUp(0), d.backUp(1), d.backUp(2)}
+	d.kill(d.all()...)
+	d.start(d.all()...)
+	d.awaitRedundant()
+	_, expectKept := d.promiseSome()
+	d.awaitRedundant()
+	d.kill(0, 2)
+	putBack := d.takeDisks(1)
+	for _, goBack := range goBacks {
+		goBack()
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	putBack()
+	d.start(d.all()...)
+	expectKept()
+}
+
+// Stores with hosts of their own run through a migration, and began no branch when they started on the earlier format.
+func TestAMigrationEndsInANewBranch(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	d.expectAcceptance("before", patience)
+	before, config := d.seen(), d.config("admin")
+	must(builtin.NewClient(config, must(rpc.LoadOperator(config))).RaiseFormat(d.ctx, store.CurrentFormat))
+	d.expectAcceptance("after", patience)
+	if d.seen().Branch == before.Branch {
+		t.Error("two migrations of one disk would make their promises in one branch")
+	}
+	check(d.show(before))
 }
 
 func TestTheOnlyStoreThatHasNotGoneBackLosesNothing(t *testing.T) {
