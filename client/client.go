@@ -185,8 +185,8 @@ var (
 	// ErrExpired means that the network no longer has a request or a job, and says that its retention has deleted outcomes as
 	// new as that one's may be. Only an audit can check that. The ID is then free again.
 	ErrExpired = errors.New("it was not fetched in time")
-	// ErrLost means that the network says that its operator has given up the outcome, after a loss of storage. Only an audit can
-	// check that. The claim needs another ID. With no LogKey, Wait's error matches ErrFailed too.
+	// ErrLost means that the network says that its operator has given up the outcome, after a loss of storage. With a LogKey, the log has the
+	// notice of a loss since the acceptance. Only an audit can check what that covers. The claim needs another ID. With no LogKey, Wait's error matches ErrFailed too.
 	ErrLost = errors.New("the network has lost its outcome")
 	// ErrOtherVersion means that a version that is not pinned is active, or has already
 	// accepted the request. In the first case nothing was recorded, and the ID is still

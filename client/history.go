@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -25,6 +26,8 @@ type logView struct {
 	key *logproof.Key // the present one alone
 	// fetching bounds the calls for inclusion files, since a batch ends thousands of waits at once.
 	fetching chan struct{}
+	// loss is the last notice of one that has been shown to be in the log.
+	loss atomic.Pointer[logproof.Proved]
 
 	mu     sync.Mutex
 	latest logproof.Checkpoint

@@ -37,6 +37,7 @@ type provedJob struct {
 	logKey     string
 	acceptance logproof.JobAcceptance
 	lines      []api.Line // each with the seal and its whole inclusion file
+	loss       []byte     // the inclusion file of a loss's notice
 }
 
 func proveJob(lines int) *provedJob {
@@ -75,19 +76,32 @@ func proveJob(lines int) *provedJob {
 }
 
 func (j *provedJob) log(records [][]byte, seal receipt.Digest) {
+	files := j.inclusions(append(records, logproof.Loss{First: 1, Last: 1}.Record(logproof.Nonce{})), seal, time.Now())
+	j.loss = files[len(records)].Bytes()
+	for i, file := range files[:len(records)] {
+		j.lines[i].Segment, j.lines[i].Leaf, j.lines[i].Inclusion = 1, file.Leaf.Bytes(), string(file.Bytes())
+	}
+}
+
+// inclusions makes a log of one segment.
+func (j *provedJob) inclusions(records [][]byte, seal receipt.Digest, at time.Time) (files []logproof.Inclusion) {
 	var s store.Segment
 	for _, record := range records {
+		if logproof.ParseNotice(record) != nil { // which come last
+			s.Notices = append(s.Notices, record)
+			continue
+		}
 		s.Outcomes = append(s.Outcomes, store.Outcome{Header: store.Header{Key: store.Key{Tenant: "alice"}}, Leaf: tlog.RecordHash(record)})
 	}
 	tree := s.Leaves()
-	entry := logproof.Entry{Time: time.Now(), Incarnation: 1, Seal: seal, Leaves: s.LeafCount(), Root: tree.Root()}
+	entry := logproof.Entry{Time: at, Incarnation: 1, Seal: seal, Leaves: s.LeafCount(), Root: tree.Root()}
 	checkpoint := must(logproof.Checkpoint{Origin: "log", Size: 1, Root: tlog.RecordHash(entry.Record())}.Sign(j.signer))
 	for i, record := range records {
 		leaf := logproof.Leaf{Record: record}
 		leaf.Position, leaf.Path = tree.Prove(i)
-		file := logproof.Inclusion{Leaf: leaf, Entry: entry, Checkpoint: checkpoint}
-		j.lines[i].Segment, j.lines[i].Leaf, j.lines[i].Inclusion = 1, leaf.Bytes(), string(file.Bytes())
+		files = append(files, logproof.Inclusion{Leaf: leaf, Entry: entry, Checkpoint: checkpoint})
 	}
+	return files
 }
 
 var smallJob = sync.OnceValue(func() *provedJob { return proveJob(6) })
@@ -99,8 +113,10 @@ type jobGateway struct {
 	breakAfter int
 	// expired says, by a line's index, how many have expired from there on. lost does so for those that have been given up.
 	expired, lost map[int]int
-	uploads       atomic.Int32
-	readings      atomic.Int32
+	// notice is the answer to GET /v1/loss, which is otherwise a 404.
+	notice   []byte
+	uploads  atomic.Int32
+	readings atomic.Int32
 }
 
 func (g *jobGateway) start(t testing.TB, j *provedJob) string {
@@ -115,6 +131,8 @@ func (g *jobGateway) start(t testing.TB, j *provedJob) string {
 		switch {
 		case strings.HasSuffix(r.URL.Path, "/card"):
 			w.Write(j.card.Bytes())
+		case r.URL.Path == "/v1/loss":
+			sendNotice(w, r, g.notice)
 		case strings.HasSuffix(r.URL.Path, "/results"):
 			g.readings.Add(1)
 			from := must(strconv.Atoi(r.FormValue("from")))

@@ -38,14 +38,14 @@ const (
 func (c *Client) Outcomes(ctx context.Context, s *JobSubmission) iter.Seq2[[]Outcome, error] {
 	return func(yield func([]Outcome, error) bool) {
 		if err := (&follower{Client: c, job: s, checker: c.CheckJob(s), yield: yield}).follow(ctx); err != nil {
-			yield(nil, s.expiredOrDenied(err))
+			yield(nil, c.weighLoss(ctx, s.accepted(), expiredOrDenied(s.accepted(), err)))
 		}
 	}
 }
 
-func (s *JobSubmission) expiredOrDenied(err error) error {
-	accepted, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
-	return expiredOrDenied(accepted.Time, err)
+func (s *JobSubmission) accepted() time.Time {
+	acceptance, _ := logproof.ReadJobAcceptance([]byte(s.Acceptance))
+	return acceptance.Time
 }
 
 var (
@@ -103,12 +103,15 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		switch refusal, _ := errors.AsType[*Error](err); {
 		case fault == errEnough:
 			return nil
-		case refusal != nil && refusal.expiredLines > 0 && errors.Is(f.job.expiredOrDenied(err), ErrExpired):
+		case refusal != nil && refusal.expiredLines > 0 && errors.Is(expiredOrDenied(f.job.accepted(), err), ErrExpired):
 			if !f.yield(f.checker.skip(refusal.expiredLines, ErrExpired, err), nil) {
 				return nil
 			}
 			continue
 		case saysLost(err) && refusal.lostLines > 0:
+			if err := f.weighLoss(ctx, f.job.accepted(), errSaidLost); err != errSaidLost {
+				return err
+			}
 			if !f.yield(f.checker.skip(refusal.lostLines, ErrLost, err), nil) {
 				return nil
 			}

@@ -46,7 +46,7 @@ func (r *Result) include(p *logproof.Proved) {
 }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
-// has given it up for good. With a LogKey, either is shown to be in the log. ErrExpired and ErrLost are not.
+// has given it up for good. With a LogKey, either is shown to be in the log, as is a notice for ErrLost. ErrExpired is not.
 func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
 	if err := c.checkPinned(s); err != nil {
 		return nil, err
@@ -62,6 +62,7 @@ func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
 
 // outcome returns ErrFailed only if that was the answer to a wait, and no other refusal at all.
 func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err error) {
+	defer func() { err = c.weighLoss(ctx, s.Time, err) }()
 	if s.version == nil {
 		if s.version, err = c.version(ctx, s.Model, "request", s.ID); err != nil {
 			return nil, denied(err)

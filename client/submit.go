@@ -155,8 +155,8 @@ func (c *Client) send(ctx context.Context, sending call) error {
 	switch {
 	case errors.Is(err, &Error{Status: http.StatusPreconditionFailed}):
 		return fmt.Errorf("%w: %w", ErrOtherVersion, err)
-	case saysLost(err):
-		return errSaidLost
+	case saysLost(err) || errors.Is(err, ErrLost):
+		return c.weighLoss(ctx, time.Time{}, errSaidLost)
 	case errors.Is(err, ErrFailed): // which only Wait may return, since only it asks the log
 		return fmt.Errorf("%w: no gateway answers a submission with %v", ErrUnverified, err)
 	}
@@ -201,7 +201,7 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 		return Submission{}, err
 	}
 	if s.version, err = c.version(ctx, s.Model, "request", s.ID); err != nil {
-		return Submission{}, denied(err)
+		return Submission{}, c.weighLoss(ctx, s.Time, denied(err))
 	}
 	claim, err := s.version.card.Quantize(r)
 	if err != nil || claim.Commitment() != s.InputCommitment {
@@ -224,13 +224,6 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 	return s, nil
 }
 
-var errSaidLost = fmt.Errorf("%w: it says that its operator has recorded that in the log, which an audit can check; send the claim again under another ID", ErrLost)
-
-func saysLost(err error) bool {
-	refusal, ok := errors.AsType[*Error](err)
-	return ok && refusal.lost
-}
-
 // denied keeps a refusal of what the network owes an accepted request from passing for that request's ending.
 func denied(err error) error {
 	if saysLost(err) {
@@ -242,9 +235,11 @@ func denied(err error) error {
 	return err
 }
 
+// skew is how far the clocks may differ that date an acceptance and the log.
+const skew = 4 * time.Second
+
 // expiredOrDenied is denied for the outcome of something that was accepted at a given time.
 func expiredOrDenied(accepted time.Time, err error) error {
-	const skew = 4 * time.Second // between the clocks that date an acceptance and an outcome
 	refusal, _ := errors.AsType[*Error](err)
 	if refusal == nil || !refusal.Is(ErrNotFound) || refusal.expiredUntil.IsZero() || accepted.Sub(refusal.expiredUntil) > skew {
 		return denied(err)

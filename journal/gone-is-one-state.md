@@ -16,7 +16,7 @@ Two more bugs gave one ID two outcomes. Independent tests of the stores, of the 
 
 The listing could leap over the keyring's losses. It would then hide a segment that has come back, so it asks for each, and a page ends after its usual time.
 
-A client can't verify a loss, since the notices are for auditors. So `ErrLost` is the operator's word, as `ErrExpired` is. The folder keeps the signed acceptance, which an audit holds against the notices.
+At first `ErrLost` was the operator's word, even with the log's key. That let a gateway deny any accepted request, so the client now [asks for the notice](bugs/fixed/FXG3-a-denial-passed-for-a-logged-loss.md). The folder keeps the signed acceptance, which an audit holds against the notices.
 
 ## When the state may forget an ID
 
@@ -26,6 +26,8 @@ A client can't verify a loss, since the notices are for auditors. So `ErrLost` i
 | A write-ahead log for the index | Another copy of each ID, in files that Pebble recycles and that expiry would have to reach. Not tried |
 | Forget just what the proposer has saved | One command in 256 would delete the IDs of 256 segments. Not tried |
 | **Keep 256 segments more, and never pass what the proposer has saved** | The state holds the IDs of 288 segments in place of 32 |
+
+Each lone ID takes 65 bytes of the state, and a job's line none. With 2,048 in each segment the state grew from 4.3 to 38.5 MB, and applying a commit from 105 to 189 ms. With 64 it grew from 0.14 to 1.2 MB, and commits were no slower. That is one run of the state alone, on crowded cores.
 
 ## Gateways' caches
 

@@ -116,6 +116,12 @@ func (p *Proved) checkOwner(tenant string) error {
 	return nil
 }
 
+// IsLoss reports whether the leaf is the notice of a Loss, and is under no tenant, so that no erasure can hide it from an audit.
+func (p *Proved) IsLoss() bool {
+	_, is := ParseNotice(p.file.Record).(Loss)
+	return is && p.namesOwners() && p.checkOwner("") == nil
+}
+
 // Failure returns the outcome if it is one, and the log has it under its tenant (log.md, section "Formats"). The caller must check whose it is.
 func (p *Proved) Failure() (Failure, error) {
 	if !p.namesOwners() {

@@ -174,7 +174,7 @@ func (w *world) submitPastALoss() {
 		e2e.Check(w.t, os.WriteFile(w.Path("claims.jsonl"), []byte(file.String()), 0o600))
 		runs++
 		out := w.Path(fmt.Sprint("submitted-", runs))
-		c := w.Command(w.t.Context(), command, "--name fraud --tenant", tenant, "--model", w.compiled[w.model], "--out", out, w.dir())
+		c := w.Command(w.t.Context(), command, "--name fraud --tenant", tenant, "--model", w.compiled[w.model], "--out", out, "--log-key", w.Layout.LogKey, w.dir())
 		c.Env = append(c.Env, "SLICEPROOF_TOKEN="+w.tokens[tenant].secret, "XDG_CONFIG_HOME="+w.Path("submitter"))
 		said, _ := c.CombinedOutput()
 		results, err := os.ReadFile(filepath.Join(out, "results.jsonl"))

@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // A modelSegment decides some of Alice's lone requests, or some lines of her job.
@@ -136,6 +137,14 @@ func (m *modelLog) check(g *front) {
 	g.call(alice, getUsage, "").is(200, m.usage)
 }
 
+func (m *modelLog) checkNotice(g *front) {
+	in, err := logproof.ParseInclusion([]byte(g.call(alice, "GET /v1/loss", "").is(200).body))
+	m.must(err)
+	if _, is := logproof.ParseNotice(in.Record).(logproof.Loss); !is || uint64(in.Index+1) != m.stores.GivenUp(m.t.Context()).Notice.Number {
+		m.t.Fatalf("entry %d has the leaf %q", in.Index, in.Record)
+	}
+}
+
 func (m *modelLog) checkListing(g *front, most int) {
 	var listed []string
 	for page := (api.Page[api.Listed]{HasMore: true}); page.HasMore; {
@@ -212,9 +221,11 @@ func TestEveryCallAgreesOnWhatIsGone(t *testing.T) {
 				return all[:(len(all)+1)/2]
 			}
 			m.check(warm)
+			warm.call(alice, "GET /v1/loss", "").is(404)
 			for round := range 2 {
 				m.giveUp(some(200, false)...)
 				m.check(warm)
+				m.checkNotice(warm)
 				late := h.start() // which first meets the job while some lines are lost
 				m.check(late)
 				for _, s := range some(410, true) {

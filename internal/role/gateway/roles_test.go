@@ -29,7 +29,7 @@ var mayCall = map[string][]string{
 		"POST /v2/models/{name}/infer", "POST /v2/models/{name}/versions/{version}/infer", "gRPC ModelInfer",
 	},
 	"tenant admin":         {"GET /v1/usage"},
-	"tenant auditor admin": {"GET /v1/checkpoint", "GET /v1/consistency", "GET /v1/tile/{level}/{index...}"},
+	"tenant auditor admin": {"GET /v1/checkpoint", "GET /v1/consistency", "GET /v1/loss", "GET /v1/tile/{level}/{index...}"},
 	"auditor admin":        {"GET /v1/segments/{number}", "GET /v1/expiry"},
 	"tenant owner auditor admin": {
 		"GET /v1/models", "GET /v1/models/{commitment}/card", "GET /v2/models/{name}", "GET /v2/models/{name}/ready",

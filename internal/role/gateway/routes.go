@@ -118,6 +118,7 @@ func (h handlers) routes() []route {
 		{"GET", "/v1/models/{commitment}/card", members, h.models.Card},
 		{"GET", "/v1/checkpoint", checkers, h.log.Checkpoint},
 		{"GET", "/v1/consistency", checkers, h.log.Consistency},
+		{"GET", "/v1/loss", checkers, h.log.Loss},
 		{"GET", "/v1/tile/{level}/{index...}", checkers, h.log.Tile},
 		{"GET", "/v1/segments/{number}", auditors, h.log.Segment},
 		{"GET", "/v1/expiry", auditors, h.log.Expiry},

@@ -54,8 +54,12 @@ type ownedLeaves struct {
 }
 
 func (t ownedLeaves) Prove(i int) (uint32, tlog.RecordProof) {
+	var tenant string // which a notice lacks
+	if i < len(t.segment.Outcomes) {
+		tenant = t.segment.Outcomes[i].Header.Key.Tenant
+	}
 	place, path := t.Tree.Prove(i)
-	return 2 * place, slices.Insert(path, 0, sparse.Owner(t.segment.Outcomes[i].Header.Key.Tenant))
+	return 2 * place, slices.Insert(path, 0, sparse.Owner(tenant))
 }
 
 // twinLeaves is the tree that release 0.1.0 made.

@@ -153,11 +153,31 @@ func (l *Log) Consistency(ctx context.Context, from, to uint64) ([]byte, error) 
 // Inclusion returns the inclusion file of a request that a segment decides. Its checkpoint ends with
 // that segment, so within an incarnation, and under the same keys, its bytes are always the same, and a segment's files share it.
 func (l *Log) Inclusion(ctx context.Context, segment uint64, key store.Key) ([]byte, error) {
-	b, err := l.block(ctx, segment)
+	leaf, err := l.LeafOf(ctx, segment, key)
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := l.LeafOf(ctx, segment, key)
+	return l.inclusionOf(ctx, segment, leaf)
+}
+
+// LossInclusion returns the inclusion file of a segment's first notice of a loss.
+func (l *Log) LossInclusion(ctx context.Context, segment uint64) ([]byte, error) {
+	s, err := l.stores.Segment(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	for i, record := range s.Notices {
+		if _, is := logproof.ParseNotice(record).(logproof.Loss); is {
+			leaf := logproof.Leaf{Record: record}
+			leaf.Position, leaf.Path = s.Leaves().Prove(len(s.Outcomes) + i)
+			return l.inclusionOf(ctx, segment, leaf)
+		}
+	}
+	return nil, fmt.Errorf("segment %d has no notice of a loss", segment)
+}
+
+func (l *Log) inclusionOf(ctx context.Context, segment uint64, leaf logproof.Leaf) ([]byte, error) {
+	b, err := l.block(ctx, segment)
 	if err != nil {
 		return nil, err
 	}

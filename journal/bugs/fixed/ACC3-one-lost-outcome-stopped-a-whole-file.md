@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryCallAgreesOnWhatIsGone` covers it. Before the fixes it failed at its first check of a loss, so it was not seen to fail for each bug alone. `TestALostOutcomeIsItsClaimsEnd`, `TestALostOutcomeIsADeadLetter` and `TestSegmentsGoAndComeBack` have the clients.
 
-**Cost.** With the log's key, a client takes the gateways' word for a loss, as it does for an expiry. Only an audit can check either.
+**Cost.** With the log's key, a client at first took the gateways' word for a loss. That was [FXG3](FXG3-a-denial-passed-for-a-logged-loss.md).

@@ -145,6 +145,17 @@ func (h *Handler) Inclusion(c *call.Call, status store.Status) error {
 	})
 }
 
+// Loss sends the proof that the log holds the latest notice of a loss of segments.
+func (h *Handler) Loss(c *call.Call) error {
+	return h.sendFromLog(c, plainText, false, func(ctx context.Context) ([]byte, error) {
+		ring, err := h.Keyring(ctx, store.LatestKeyring)
+		if err != nil || ring.GivenUp.Notice.Number == 0 {
+			return nil, cmp.Or[error](err, problem.New(problem.NotFound, "no segment has been given up"))
+		}
+		return h.Log.LossInclusion(ctx, ring.GivenUp.Notice.Number)
+	})
+}
+
 // sendFromLog makes its answer with the tenant's lock, unless that will be quick. An old hash can
 // take some tens of segments to compute.
 func (h *Handler) sendFromLog(c *call.Call, contentType string, quick bool, answer func(context.Context) ([]byte, error)) error {
