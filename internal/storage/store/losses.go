@@ -54,11 +54,11 @@ func (g GivenUp) Frees(segment uint64) bool {
 	return found && g.Losses[i].FreesIDs
 }
 
-// Freed yields each segment that has been given up with its IDs.
-func (g GivenUp) Freed() iter.Seq[uint64] {
+// All yields each segment that has been given up.
+func (g GivenUp) All() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for _, l := range g.Losses {
-			for segment := l.First; l.FreesIDs && segment <= l.Last; segment++ {
+			for segment := l.First; segment <= l.Last; segment++ {
 				if !yield(segment) {
 					return
 				}

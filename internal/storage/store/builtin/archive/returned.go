@@ -3,6 +3,7 @@ package archive
 // Suppose that a segment is given up with its IDs, which so become free, and that somebody then puts its file back on one store. Every
 // index has passed the segment's stub, and would never read the file. Its requests would stay unknown, and could get second outcomes.
 // So each store looks out for such a file, on its own disk and on the others', and enters the IDs that have not been used again.
+// The same goes for a segment that was given up with its counts, which would stay out of the listings and the usage.
 
 import (
 	"cmp"
@@ -17,12 +18,12 @@ import (
 // soughtAtOnce bounds the segments that one call of EnterReturned asks the other stores for.
 const soughtAtOnce = 16
 
-// EnterReturned gives the index the segments that were given up with their IDs, and have come back. copies may be nil.
+// EnterReturned gives the index the segments that were given up, and have come back. copies may be nil.
 // Entering a segment twice changes nothing, so nothing on disk says which have been, and each start enters them again.
 func (a *Archive) EnterReturned(ctx context.Context, copies func(Item) []Held) (failure error) {
 	ring, w := a.Keyring(), a.dir.walk()
 	var lost []kept
-	for number := range ring.GivenUp.Freed() {
+	for number := range ring.GivenUp.All() {
 		var entered bool
 		a.withIndex(func(x *index) error { _, entered = x.returned.Load(number); return nil })
 		if head, _ := a.Head(); entered || number > head.Number {
@@ -31,7 +32,9 @@ func (a *Archive) EnterReturned(ctx context.Context, copies func(Item) []Held) (
 		switch k, err := a.committed(w, number); {
 		case err != nil || ring.Disposal.Expires(k.SegmentHeader):
 		case k.stub != nil && k.stub.Lost:
-			lost = append(lost, k)
+			if e, _ := k.entries(); ring.GivenUp.Frees(number) || len(e.Usage) == 0 { // otherwise the stub has told the index all
+				lost = append(lost, k)
+			}
 		default:
 			failure = cmp.Or(failure, a.enterAgain(k))
 		}

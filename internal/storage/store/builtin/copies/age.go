@@ -70,7 +70,7 @@ func (s *Syncer) replaceLost(ctx context.Context) {
 	}
 }
 
-// enterReturned looks out for the segments that were given up with their IDs, until ctx ends. It takes a tenth of the time at most.
+// enterReturned looks out for the segments that were given up, until ctx ends. It takes a tenth of the time at most.
 func (s *Syncer) enterReturned(ctx context.Context) {
 	for took := time.Duration(0); process.Sleep(ctx, time.Second+10*took); {
 		took = process.Time(func() { s.archive.EnterReturned(ctx, s.heardCopies) }) // what fails is left for the next turn

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -104,5 +105,39 @@ func TestAGivenUpSegmentIsCountedAtEveryStore(t *testing.T) {
 		if done := d.usageAt(i); done != 2 {
 			t.Errorf("store %d counts %d results", i, done)
 		}
+	}
+}
+
+// Release 0.3.0 kept no counts beside a header, so an index that is rebuilt after the loss knows nothing of the segment but its IDs.
+func TestASegmentThatWasLostWithItsCountsIsListedOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	must(d.vault().WritingRing(d.ctx))
+	d.decide("lost", "proof")
+	d.decide("kept", "proof")
+	d.awaitRedundant()
+	d.stop(d.all()...)
+	path := d.files(1, firstFile)[0]
+	file := must(os.ReadFile(path))
+	for i := range d.nodes {
+		d.lose(i, firstFile)
+		headings := d.files(i, "archive/headings/*/*")[0]
+		check(os.WriteFile(headings, regexp.MustCompile(":.*").ReplaceAll(must(os.ReadFile(headings)), nil), 0o600))
+	}
+	d.start(d.all()...)
+	if got := d.giveUp(); !slices.Equal(got, []store.Loss{{First: 1, Last: 1}}) {
+		t.Fatalf("the losses are %+v", got)
+	}
+	d.awaitRedundant()
+	d.wipe(0)
+	d.start(0)
+	d.awaitRedundant()
+
+	check(errors.Join(os.WriteFile(path+".new", file, 0o600), os.Rename(path+".new", path)))
+	for i := range d.nodes {
+		eventually(t, fmt.Sprint("store ", i, " counts both results, once"), func() bool { return d.usageAt(i) == 2 })
+	}
+	if got := callAt(d, 0, builtin.PositionsCall, builtin.PositionsQuery{Tenant: request("lost", d.version).Header.Key.Tenant, Limit: 9}); len(got) != 2 {
+		t.Errorf("the new store lists %v", got)
 	}
 }
