@@ -56,6 +56,11 @@ class TestClient(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, "the job day"):
             client.job("day").wait()
 
+    def test_a_job_with_lines_that_are_gone_names_a_call_that_gives_the_others(self) -> None:
+        said = "some lines have expired or been lost, so only the input can show that the others are yours. Run submit again with it"
+        with mock.patch("sliceproof._client.run", return_value={"error": said}), self.assertRaisesRegex(sliceproof.Refused, r"yours\. client\.job\('gone'\)\.scores"):
+            client.job("gone", receipts=self.enterContext(tempfile.TemporaryDirectory())).scores()
+
     def test_a_job_that_is_found_again_does_not_say_that_nothing_was_clamped(self) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
         with self.assertWarnsRegex(UserWarning, "1 of 1 claims"):

@@ -237,7 +237,12 @@ class Job:
         with open_folder(self.receipts, accept_new_log) as folder:
             if self.receipts is None:
                 folder.jobs.write_text(self._sent, encoding="utf-8")
-            answer = self.client._call(["fetch", f"--job={self.name}", *self.client._flags(), *folder.flags], progress)
+            try:
+                answer = self.client._call(["fetch", f"--job={self.name}", *self.client._flags(), *folder.flags], progress)
+            except Refused as refusal:  # Python's submit only sends, so the command's remedy would change nothing
+                remedy = f"client.job({self.name!r}).scores() gives them, on the operator's word"
+                refusal.args = (str(refusal).replace("Run submit again with it", remedy),)
+                raise
             if answer.get("untied"):
                 warnings.warn(f"the job {self.name} was not sent from this folder, so only the operator says that these are all of its rows", stacklevel=2)
             marked = answer.setdefault("saturated", {})
