@@ -113,6 +113,9 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	h.finish(card, nil, "a")
 	g.call(alice, putNight, jobLine("a", "1, 2")).is(202)
 	h.finishRequests(card, nil, h.lines("night", 1))
+	g.call(alice, "PUT /v1/requests/lost", claim("1, 2")).is(202)
+	h.finish(card, nil, "lost")
+	(&modelLog{harness: h}).giveUp(&modelSegment{number: 3})
 	version := card.Commitment().String()
 	fill := strings.NewReplacer("{id}", "a", "{job}", "night", "{name}", "fraud", "{commitment}", version, "{version}", version,
 		"{level}", "0", "{index...}", "000.p%2F1", "{number}", "1")
