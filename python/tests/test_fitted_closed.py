@@ -2,6 +2,7 @@
 
 import json
 import re
+import unittest
 from functools import partialmethod
 from typing import Any
 from unittest import mock
@@ -87,6 +88,39 @@ class FunctionsTest(ClosedTest):
         for last, share in (f.hgb(), 1), (f.xgb(missing=np.inf), 1), (f.forest(), 0):
             with self.subTest(last):
                 self.assertEqual(self.taken(chain(ratio, last), gappy, LATER[NUMBERS].assign(premium=0.0)), share)
+
+    def test_a_function_of_two_columns_before_trees_in_floats(self) -> None:
+        """XGBoost's thresholds are values that training had, so float32's rounding of a few distinct values decides many splits."""
+
+        def rows(frame: pd.DataFrame) -> pd.DataFrame:
+            return frame[["amount", "age", "rate"]].assign(fee=(frame["count"] % 4 + 1) * 19.99, days=frame["count"] + 1, paid=frame.amount.where(frame.age < 50, frame.premium))
+
+        for name, function, least in [
+            ("sum", lambda x: x.rate + x.fee, 1), ("product", lambda x: x.rate * x.fee, 0), ("distance", lambda x: (x.rate - x.fee * 0.7).abs(), 0),
+            ("of whole numbers", lambda x: x.age / x.days, 1), ("paid in full", lambda x: x.paid / x.amount, 0.9),
+        ]:  # fmt: skip
+            with self.subTest(name):
+                vote = ensemble.VotingClassifier([("a", f.xgb()), ("b", f.logistic())], voting="soft")
+                model = chain(pre.FunctionTransformer(lambda x, function=function: x[["amount"]].assign(feature=function(x))), vote)
+                self.assertGreaterEqual(self.taken(model, rows(TRAIN), rows(LATER), samples=rows(TRAIN)[:200]), least)
+
+    def test_a_test_of_pandas_na_has_no_score(self) -> None:
+        train, later = (frame[["amount", "age", "kind"]].convert_dtypes() for frame in (TRAIN, LATER))
+        model = chain(pre.FunctionTransformer(lambda x: x.assign(age=x.age + 1 < 30, kind=x.kind == "fire").astype(float)), f.xgb())
+        self.assertEqual(self.taken(model, train, later.assign(amount=later.amount.mask(later.age < 30)), samples=train[:100]), 1)
+        for name in "age", "kind":
+            self.assertEqual(self.scored(model, later.assign(**{name: later[name].mask(later.age > 0)})), 0)
+
+    def test_a_short_integer_that_wraps_around_has_no_score(self) -> None:
+        train = TRAIN[["age", "count"]].astype(np.int16)
+        model = chain(pre.FunctionTransformer(lambda x: (x.age * x["count"]).to_frame()), f.xgb())
+        self.assertEqual(self.taken(model, train, train[:200]), 1)
+        self.assertEqual(self.scored(model, train[:9].assign(age=np.int16(40), count=np.int16(1000))), 0)
+
+    def test_strings_are_mapped_or_made_categories_before_trees(self) -> None:
+        levels = {name: level + 0.1 for level, name in enumerate(sorted({*TRAIN.provider, *LATER.provider}))}
+        for function in lambda x: x.assign(provider=x.provider.map(levels)), lambda x: x.astype({"provider": "category"}):
+            self.assertGreater(self.taken(chain(pre.FunctionTransformer(function), f.xgb(enable_categorical=True)), TRAIN[["provider", "age"]], TRAIN[["provider", "age"]][:200]), 0.99)
 
 
 _NAMES = list(user_functions.OF_FRAMES | user_functions.OF_EITHER)
@@ -228,10 +262,34 @@ class OrdinaryTest(ClosedTest):
                 self.assertFalse(np.isclose(shown[:, None], zeros[zeros % 1 != 0], 1e-6, 0).any())
                 f.check(model, at_zeros, self.out)
 
+    @unittest.expectedFailure  # FXF11
+    def test_no_scaler_on_the_card_before_a_function_of_one_column(self) -> None:
+        rows = TRAIN[["amount", "premium"]]
+        model = chain(pre.StandardScaler(), pre.FunctionTransformer(np.abs), f.xgb()).fit(rows, FRAUDS)
+        self.prepare(model, rows[:9])
+        shown = np.array(re.findall(r"[0-9]+\.[0-9]+", json.dumps(sliceproof._program.run(["model", "inspect", str(self.out)], {}))), float)
+        self.assertFalse(np.isclose(shown[:, None], model[0].mean_, 1e-6, 0).any())
+
     def test_a_split_with_secret_gaps_costs_no_more_leaves(self) -> None:
         names = ["kind", "provider", "amount", "premium", "age"]
         plain, secret = (self.prepare(self.sparse(numbers).fit(TRAIN[names], FRAUDS), TRAIN[names][:9]).row_cost for numbers in ("passthrough", pre.StandardScaler()))
         self.assertLess(secret, 1.3 * plain)
+
+    def test_exact_values_of_encoded_columns_mark_nothing(self) -> None:
+        names = ["kind", "age", "count"]
+        for encoder, step, last in (pre.OneHotEncoder(), pre.PolynomialFeatures(), f.xgb()), (pre.OrdinalEncoder(), pre.PolynomialFeatures(), f.xgb()), (pre.OneHotEncoder(), pre.Normalizer(), f.lgb()):
+            with self.subTest(encoder=encoder, step=step):
+                self.assertGreater(self.taken(chain(compose.make_column_transformer((encoder, ["kind"]), remainder="passthrough"), step, last), TRAIN[names], LATER[names]), 0.95)
+
+    def test_an_encoded_column_that_a_selector_drops(self) -> None:
+        rows = TRAIN[["zone", "amount"]].astype({"zone": str})
+        columns = compose.make_column_transformer((pre.OneHotEncoder(), ["zone"]), remainder=pre.StandardScaler())
+        self.assertEqual(self.taken(model := chain(columns, feature_selection.SelectKBest(k=1), f.logistic()), rows, rows[:200]), 1)
+        self.assertEqual(self.scored(model, rows[:9].assign(zone=np.nan)), 0)
+
+    def test_short_integers_beside_float32(self) -> None:
+        train, later = (frame[["amount", "age"]].astype({"amount": np.float32, "age": np.int16}) for frame in (TRAIN, LATER))
+        self.assertEqual(self.taken(chain(pre.StandardScaler(), f.xgb()), train, later), 1)
 
     def test_an_elimination_of_features_as_the_last_step(self) -> None:
         self.assertEqual(self.taken(feature_selection.RFE(f.forest(), n_features_to_select=2), TRAIN[NUMBERS], LATER[NUMBERS]), 1)

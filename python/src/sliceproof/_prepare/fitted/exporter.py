@@ -7,7 +7,7 @@ from onnx import compose
 
 from ..graph import Array, Unsupported
 from ..writer import ML
-from .features import OPSETS, ROUNDING, Feature, Graph, Matrix, Scores
+from .features import OPSETS, ROUNDING, Feature, Graph, Matrix, Number, Scores
 from .samples import is_sparse
 
 
@@ -41,6 +41,9 @@ def transform(g: Graph, step: Any, x: Matrix, sample: Any, is_exact: bool = Fals
     rows = np.asarray(x.sample.toarray() if is_sparse(x.sample) else x.sample, np.float64)
     terms = g.apply("Max", g.apply("Abs", features), np.nan_to_num(np.abs(rows)).mean(0))
     sizes = g.apply("Add", g.apply("Abs", y), g.apply("MatMul", terms, _slopes(step, rows[:1])))
+    if type(step).__name__ == "Normalizer":  # It keeps a zero that nothing has rounded, and LightGBM splits beside 0.
+        is_rounded = np.array([isinstance(f, Number) and not (f.is_as_given and f.source.given is not None) for f in x.features])
+        sizes = g.apply("Mul", sizes, g.apply("Max", g.cast(g.apply("Greater", g.apply("Abs", features), 0), np.float32), is_rounded))
     return g.computed(y, width, np.float32, g.apply("Mul", sizes, ROUNDING))
 
 

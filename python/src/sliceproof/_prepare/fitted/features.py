@@ -4,7 +4,7 @@ A feature is kept as a function of one column for as long as it can be. That fun
 jumps.py can move a split's threshold back through it exactly, and an encoder becomes a table of what it answered.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -49,6 +49,7 @@ class Source:
     root: "Source | None" = None  # for a computed tensor, the column of doubles that it alone depends on, if the card computes it
     is_rounded: bool = False  # whether a proof in floats computes in float32 what the model computes in doubles
     error: str = ""  # for a computed tensor, one of its shape that says how far each value may be from the model's own
+    drift: Callable[[], str] | None = None  # for a function's result in floats, writes a tensor that says how far it may be from the float32 of the model's own
     knows_unseen: bool = True  # whether the model's own answer to an unseen category means anything
     edges: list[Array] = field(default_factory=list)  # the values at which some split changes sides
     keys: list[Any] = field(default_factory=list)  # the categories that some step knows
@@ -134,6 +135,11 @@ class Coded:
     def through(self, function: Function, steps: Sequence[Step] | None, precision: Any = np.float64) -> "Coded":
         return replace(self, table=function(self.table))
 
+    @property
+    def is_whole(self) -> bool:
+        """Whether the table has only small whole numbers, as a one-hot or an ordinal encoder's has. The card may show those."""
+        return bool((np.abs(self.table) < 1 << 16).all() and (self.table % 1 == 0).all())
+
 
 Feature = Number | Coded
 
@@ -151,6 +157,10 @@ class Scores:
     tensor: str
     width: int
     shares: tuple[str, ...] = ()  # if reasons were asked for: for each raw score behind these, a tensor with a column for each reason
+
+
+def is_adrift(feature: Feature) -> bool:
+    return isinstance(feature, Number) and bool(feature.source.drift or feature.source.error)
 
 
 def is_gap(value: Any) -> bool:
@@ -216,6 +226,25 @@ class Graph(Writer):
             source.error = self.node("Mul", size, np.array(ROUNDING, source.dtype))
         return source.error
 
+    def distance(self, x: str, others: Sequence[str]) -> str:
+        """Returns how far some tensors are from x in all, with its rounding. An infinity or a gap is exact."""
+        total = self.node("Sum", self.apply("Mul", self.node("Abs", x), ROUNDING), *(self.node("Abs", self.node("Sub", y, x)) for y in others))
+        return self.apply("Where", self.apply("Less", total, 1e30), total, 0)
+
+    def drift_of(self, feature: Feature) -> str:
+        """Returns a tensor that says how far a feature's float32 may be from the model's own double. Whole numbers are exact, so their ties mark nothing."""
+        x, moved = self.dense([feature]), []
+        is_exact = self.node("And", self.node("Equal", self.node("Round", x), x), self.apply("Less", self.node("Abs", x), 1 << 24))
+        if isinstance(feature, Number) and is_adrift(feature):
+            source = feature.source
+            drift = self.drift_of(Number(source)) if feature.steps else source.drift() if source.drift else self.pick(source.error, [source.index], source.width)
+            moved = [self.dense([replace(feature, source=Source(self.node("Add", self.block([source], np.float32), drift), 0, 1, np.float32))])]
+            is_exact = self.node("And", is_exact, self.apply("Equal", drift, 0))
+        elif isinstance(feature, Number) and feature.steps == () and feature.source.given is not None:
+            double = self.block([feature.source], np.float64)
+            is_exact = self.apply("Equal", self.cast(self.node("Sub", double, self.cast(self.cast(double, np.float32), np.float64)), np.float32), 0)
+        return self.apply("Where", is_exact, 0, self.distance(x, moved))
+
     def refuse(self, condition: str) -> None:
         """Has the card refuse a request for which a tensor of booleans is true, by an index outside a table. A proof in floats can only mark it."""
         if self.trees_only:
@@ -225,6 +254,9 @@ class Graph(Writer):
 
     def marked(self, y: str) -> str:
         """Makes some scores infinite, and so marks the result, wherever one of the marks is true."""
+        if not self.trees_only:  # A lookup that a selector has dropped may still refuse a request.
+            readers = Counter(x for node in self.nodes for x in node.input)
+            self.marks += [self.apply("Greater", node.output[0], 0) for node in list(self.nodes) if node.output[0] in self.checks and readers[node.input[1]] == 1]
         if not self.marks:
             return y
         count = self.node("ReduceSum", self.join([self.cast(mark, self.real) for mark in self.marks]), integers(1))
@@ -328,7 +360,8 @@ class Graph(Writer):
     def settled(self, feature: Number) -> Number:
         """Has the graph compute a feature, so that the result is a source. A proof in floats has doubles only for a request's own values."""
         dtype = np.float64 if self.trees_only or feature.source.column else np.float32
-        return feature if feature.steps == () else Number(Source(self.numbers([feature], dtype), 0, 1, dtype, root=feature.source.column))
+        drift = partial(self.drift_of, feature) if is_adrift(feature) else None
+        return feature if feature.steps == () else Number(Source(self.numbers([feature], dtype), 0, 1, dtype, root=feature.source.column, drift=drift))
 
     def rising(self, feature: Number) -> Number:
         """Has the graph compute the part of a feature that loses the order. The steps after that stay unwritten, and so exact and secret."""

@@ -114,6 +114,9 @@ class _Splits:
 
     def _add_number(self, feature: Number, at: Array) -> None:
         nodes, source, forest = self.nodes, feature.source, self.forest
+        if source.drift:  # Trees that round the value themselves don't mind its last rounding.
+            error = source.drift() if feature.is_as_given and forest.read is as_float32 else self.g.drift_of(Number(source))
+            source = replace(source, tensor=self.g.node("Identity", source.tensor), error=error)
 
         def function(x: Array) -> Array:
             return forest.read(feature.function(x)).astype(np.float64)

@@ -90,7 +90,7 @@ def columns_of(g: Graph, x: Matrix) -> list[Value]:
         return np.dtype(dtype.type if dtype.kind in "fiub" else np.float64)
 
     dtypes = list(x.sample.dtypes) if hasattr(x.sample, "iloc") else [x.sample.dtype] * len(x.features)
-    return [Value(g, feature, seen(feature, dtype)) for feature, dtype in zip(x.features, dtypes, strict=True)]
+    return [Value(g, feature, seen(feature, dtype), is_nullable=str(getattr(dtype, "na_value", "")) == "<NA>") for feature, dtype in zip(x.features, dtypes, strict=True)]
 
 
 def transform(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:

@@ -111,7 +111,8 @@ def with_columns(table: Any, columns: Mapping[int, Any]) -> Any:
         elif dtype.kind in "iub":
             numbers = _numbers(new, np.float64)
             if (numbers.astype(dtype.type) != numbers).any() or np.isnan(numbers).any():
-                dtype = np.dtype(np.float64)
+                # Short integers beside float32 make a matrix of float32, and a column of doubles would change that.
+                dtype = np.result_type(dtype.type, np.float32 if (table.dtypes == np.float32).any() else np.float64)
             new = pd.Series(numbers.astype(dtype.type), table.index)
         elif getattr(dtype, "na_value", None) is pd.NA and new.isna().any():  # Many of scikit-learn's steps take NaN, and not pandas' NA.
             dtype, new = np.dtype(dtype.type if dtype.kind == "f" else object), new.where(new.notna(), np.nan)
@@ -177,6 +178,7 @@ def made_rows(table: Any, sources: Sequence[Source], is_exact: bool, affordable:
     for i in random.permutation(len(sources))[:_MAX_COLUMNS].tolist():
         source, name = sources[i], sources[i].tensor if sources[i].width == 1 else i
         for gap in [] if kinds[i] in "mM" else gaps_of(source) if source.tells_gaps else [source.gap]:
-            yield f"rows with the gap {gap} in the column {name!r}", Kind.ODD, as_floats(with_columns(some(_EACH), {i: [gap] * _EACH}))
+            rows = some(_EACH + (source.dtype is object))  # One keeps its string, since XGBoost raises for a column with no category.
+            yield f"rows with the gap {gap} in the column {name!r}", Kind.ODD, as_floats(with_columns(rows, {i: [*[gap] * _EACH, *own(rows, i)[_EACH:]]}))
         if i in keys and source.knows_unseen:
             yield f"rows with an unseen category in the column {name!r}", Kind.ODD, with_columns(some(_EACH), {i: [unseen(source, keys[i])] * _EACH})

@@ -51,6 +51,7 @@ def transform(g: Graph, step: Any, x: Matrix) -> Matrix:
     if kind == "FrozenEstimator":
         return transform(g, step.estimator, x)
     sample, read = step.transform(x.sample.copy()), _STEPS.get(kind, exporter.transform)
+    sample = sample.to_pandas() if hasattr(sample, "to_pandas") else sample  # set_output may ask for Polars.
     if read not in (_by_columns, _union, _encoder, functions.transform):
         demands.follow(g, x, step.transform)
     features = picked(x, step.get_support(indices=True)).features if hasattr(step, "get_support") else read(g, step, x, sample)
@@ -264,7 +265,7 @@ def _is_rounded_alike(step: Step) -> bool:
 
 def _products(g: Graph, step: Any, x: Matrix, sample: Any) -> list[Feature]:
     """Before trees, the card multiplies columns exactly as the model does. It may not show another step's constants."""
-    if not g.trees_only or not all(isinstance(f, Number) and f.is_as_given for f in x.features):
+    if not g.trees_only or not all(f.is_as_given if isinstance(f, Number) else f.is_whole for f in x.features):
         # A model in float32 rounds its scalers and its products as the proof does.
         are_singles = all(isinstance(f, Number) and f.source.dtype is np.float32 and f.source.column and all(map(_is_rounded_alike, f.steps or ())) for f in x.features)
         return exporter.transform(g, step, x, sample, is_exact=are_singles and precision_of(sample) is np.float32 and step.powers_.sum(1).max() <= 2)

@@ -8,6 +8,7 @@ import functools
 import operator
 import re
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -22,7 +23,8 @@ _MOVES = {
     "ravel", "reindex", "rename", "reset_index", "reshape", "set_axis", "shape", "size", "squeeze", "sort_index", "T", "to_frame", "values",
 }  # fmt: skip
 _MOVING_FUNCTIONS = {
-    "append", "atleast_2d", "column_stack", "concatenate", "copy", "delete", "expand_dims", "hstack", "ndim", "ravel", "reshape", "shape", "squeeze", "stack", "take", "transpose", "vstack",
+    "append", "apply_along_axis", "atleast_2d", "column_stack", "concatenate", "copy", "delete", "expand_dims", "hsplit", "hstack", "ndim", "ravel", "reshape", "shape", "split",
+    "squeeze", "stack", "take", "transpose", "vstack",
 }  # fmt: skip
 _OPERATORS = {
     "add": np.add, "sub": np.subtract, "mul": np.multiply, "truediv": np.divide, "div": np.divide, "floordiv": np.floor_divide, "mod": np.remainder, "pow": np.power,
@@ -55,6 +57,8 @@ def traced(x: Any) -> Any:
         return Traced(x) if types else x
     if type(x) is tuple or isinstance(x, Iterator):
         return tuple(map(traced, x))
+    if type(x) is list:
+        return list(map(traced, x))
     return Traced(x) if isinstance(x, Value) or _is_pandas(x) else x
 
 
@@ -68,7 +72,7 @@ def moving(function: Callable[..., Any]) -> Callable[..., Any]:
     return move
 
 
-def each(function: Callable[..., Any], *operands: Any, axis: Any = None, is_array: bool = False) -> Any:
+def each(function: Callable[..., Any], *operands: Any, axis: Any = None, is_array: bool = False, keeps_na: bool = True) -> Any:
     """Applies a function element by element. The operands are lined up as pandas does it, and the result is like the widest of them."""
     given = [held(x) for x in operands]
     like = None if is_array else max(filter(_is_pandas, given), key=lambda x: x.ndim, default=None)
@@ -83,7 +87,12 @@ def each(function: Callable[..., Any], *operands: Any, axis: Any = None, is_arra
         array = np.asarray(x, None if isinstance(x, (np.ndarray, np.generic)) or _is_pandas(x) else object)
         return np.fromiter(array.flat, object, array.size).reshape(array.shape)  # which keeps NumPy's own types
 
-    y = np.frompyfunc(function, len(given), 1)(*map(lined_up, given))
+    def applied(*elements: Any) -> Any:
+        y = function(*elements)
+        is_nullable = keeps_na and any(isinstance(one, Value) and one.is_nullable for one in elements)
+        return replace(y, is_nullable=is_nullable) if isinstance(y, Value) else y
+
+    y = np.frompyfunc(applied, len(given), 1)(*map(lined_up, given))
     if like is None:
         return traced(y)
     return Traced(type(like)(y, like.index, like.columns, object) if like.ndim == 2 else type(like)(y, like.index, object, like.name))
@@ -131,9 +140,11 @@ class Traced:
     def __getattr__(self, name: str) -> Any:
         if name in ("loc", "iloc") and _is_pandas(self.held):
             return _Indexer(self, getattr(self.held, name))
-        if name in _MOVES or name in getattr(self.held, "columns", ()) and not hasattr(type(self.held), name):
+        if name in _MOVES or _is_pandas(self.held) and name in self.held.axes[-1] and not hasattr(type(self.held), name):
             found = getattr(self.held, name)
             return moving(found) if callable(found) else traced(found)
+        if name == "dtype" and hasattr(self.held, name) and isinstance(one := np.asarray(self.held, object).flat[0], Value) and one.dtype.kind != "O" and not one.is_nullable:
+            return one.dtype
         if name in _OPERATORS and _is_pandas(self.held):
             return lambda other, axis=None: _ufunc(_OPERATORS[name], self, other, axis=axis)
         if name[:1] == "r" and name[1:] in _OPERATORS and _is_pandas(self.held):
@@ -301,7 +312,7 @@ def _round(x: Any, decimals: Any = 0) -> Any:
 
 
 def _astype(x: Traced, dtype: Any, copy: bool = True) -> Any:
-    return _by_column(x, dtype, _astype) if isinstance(dtype, Mapping) else each(lambda one: values.converted(one, dtype), x)
+    return _by_column(x, dtype, _astype) if isinstance(dtype, Mapping) else each(lambda one: values.converted(one, dtype), x, keeps_na=False)
 
 
 def _isin(x: Any, given: Any) -> Any:
@@ -408,5 +419,6 @@ _METHODS: dict[str, Callable[..., Any]] = _REDUCTIONS | {
 _FUNCTIONS: dict[str, Callable[..., Any]] = _REDUCTIONS | {
     "where": _choice, "select": _select, "clip": _clip, "round": _round, "around": _round, "nan_to_num": _nan_to_num, "dot": _dot, "diff": _diff, "cumsum": _cumsum,
     "isin": lambda x, given: _isin(traced(np.asarray(held(x), object)), [value for value in np.ravel(given) if not _is_missing(value)]),
+    "average": lambda x, axis=None: _reduce("mean", x, axis, skipna=False), "empty_like": functools.partial(_like, 0),
     "zeros_like": functools.partial(_like, 0), "ones_like": functools.partial(_like, 1), "full_like": lambda x, value, dtype=None: _like(value, x, dtype),
 }  # fmt: skip

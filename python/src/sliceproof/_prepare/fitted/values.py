@@ -11,7 +11,7 @@ import numpy as np
 
 from ..._frames import _is_missing
 from . import jumps
-from .features import Coded, Feature, Function, Graph, Number, Source, Step, cases_of
+from .features import ROUNDING, Coded, Feature, Function, Graph, Number, Source, Step, cases_of, is_adrift
 
 FUNCTIONS: dict[Any, list[Step]] = {
     np.log: [("Log", ())], np.log1p: [("Add", (1,)), ("Log", ())], np.log2: [("Log", ()), ("Div", (np.log(2),))], np.log10: [("Log", ()), ("Div", (np.log(10),))],
@@ -39,6 +39,7 @@ class Value:
     feature: Feature
     dtype: np.dtype[Any]  # which the function sees
     flag: str = ""  # the tensor of booleans that the feature is made of, if there is one
+    is_nullable: bool = False  # whether a gap is pandas' NA, and not NaN
 
     def through(self, function: Function, steps: Sequence[Step]) -> "Value":
         """An integer is followed as a double, since a request may have a fraction or a gap in its place."""
@@ -67,7 +68,11 @@ def _tensor(g: Graph, x: Any, precision: Any) -> Any:
         raise Unknown(f"it computes on {'strings' if _is_text(x) else type(x).__name__}")
     if not isinstance(x, Value):
         return np.array(x, precision)
-    return g.cast(g.dense([x.feature]), precision) if isinstance(x.feature, Coded) else g.numbers([x.feature], precision)
+    if isinstance(x.feature, Number):
+        return g.numbers([x.feature], precision)
+    if g.trees_only and x.feature.is_whole:
+        return g.cast(g.find(x.feature.code, np.arange(len(x.feature.table)), x.feature.table.astype(np.float32), 0), precision)
+    return g.cast(g.dense([x.feature]), precision)
 
 
 def _column(operands: Sequence[Any]) -> Source | None:
@@ -82,9 +87,15 @@ def _precision(dtype: Any, operands: Sequence[Any]) -> Any:
     return np.float32 if dtype == np.float32 else np.float64 if _column(operands) and is_finite else _graph(operands).real
 
 
-def _computed(x: str, dtype: Any, operands: Sequence[Any]) -> Value:
+def _drift(g: Graph, x: Any) -> Any:
+    return g.drift_of(x.feature) if isinstance(x, Value) else np.array(0 if not np.isfinite(x) or float(np.float32(x)) == x else ROUNDING * abs(x), np.float32)
+
+
+def _computed(x: str, dtype: Any, operands: Sequence[Any], drift: Callable[[], str]) -> Value:
     precision = _precision(dtype, operands)
     source = Source(x, 0, 1, precision, root=_column(operands) if precision is np.float64 else None, is_rounded=precision is np.float32 and dtype == np.float64)
+    if precision is np.float32 and not _graph(operands).trees_only and (dtype != np.float32 or any(isinstance(x, Value) and is_adrift(x.feature) for x in operands)):
+        source.drift = functools.cache(drift)
     return Value(_graph(operands), Number(source), np.dtype(dtype))
 
 
@@ -93,20 +104,21 @@ def _flag(x: str, *operands: Any) -> Value:
     return Value(g, Number(Source(g.cast(x, np.float32), 0, 1, np.float32, root=_column(operands))), _BOOL, x)
 
 
-def _looked_up(g: Graph, feature: Any, keys: Sequence[Any], answer: Callable[[Any], Any]) -> str:
-    """Returns a tensor of a number for each string. Only the keys and the gaps have answers of their own."""
+def _looked_up(g: Graph, feature: Any, keys: Sequence[Any], answer: Callable[[Any], Any]) -> Coded:
+    """Returns a number for each string. Only the keys and the gaps have answers of their own."""
     known = feature.with_swapped([key for key in keys if isinstance(key, str)])
     # The card marks a string that it doesn't list. One that the samples repeat is a category, and no text to keep secret.
     counts = collections.Counter(text for text in feature.source.given if isinstance(text, str)) if keys else {}
     known = list(dict.fromkeys([*known, *(text for text, count in counts.items() if count > 1)]))
-    table = np.array([*map(answer, cases_of(feature, known)), answer(object())], np.float32)
+    table = np.array([*map(answer, cases_of(feature, known)), answer(object())], np.float64)
     feature.source.compare_gaps(table[-3], table[-2])
-    return g.looked_up(g.code(feature.source, known), table[:, None])
+    return Coded(g.code(feature.source, known), table)
 
 
 def passes(g: Graph, feature: Feature, keys: Sequence[Any], test: Callable[[Any], bool]) -> str:
     """Returns a tensor of whether a test holds of a string."""
-    return g.node("Greater", _looked_up(g, feature, keys, test), np.zeros((), np.float32))
+    found = _looked_up(g, feature, keys, test)
+    return g.node("Greater", g.looked_up(found.code, found.table[:, None]), np.zeros((), np.float32))
 
 
 def is_among(x: Any, values: Sequence[Any]) -> Any:
@@ -120,14 +132,23 @@ def is_among(x: Any, values: Sequence[Any]) -> Any:
     return _flag(jumps.holds(x.g, x.feature, lambda v: np.any([np.isnan(v) & has_gap, *(v == cut for cut in cuts)], 0), cuts), x)
 
 
+def _refuse_na(*operands: Any) -> None:
+    """A test of pandas' NA is neither true nor false, and each later step has its own way with that."""
+    for x in operands:
+        if isinstance(x, Value) and x.is_nullable and not x.flag:
+            x.g.refuse(is_among(x, [np.nan]).flag)
+
+
 def _truth(g: Graph, x: Any) -> Any:
     if not isinstance(x, Value):
         return np.array(bool(x))
+    _refuse_na(x)
     return x.flag or g.node("Not", is_among(x, [0]).flag)
 
 
 def _compared(function: Any, a: Any, b: Any) -> Value:
     g = _graph([a, b])
+    _refuse_na(a, b)
     x, constant = (a, b) if isinstance(a, Value) else (b, a)
     if function is np.equal and not isinstance(constant, Value):
         return is_among(x, [] if _is_missing(constant) else [constant])  # type: ignore[no-any-return]
@@ -142,7 +163,15 @@ def _compared(function: Any, a: Any, b: Any) -> Value:
 
 
 def apply(function: Any, *operands: Any) -> Any:
-    """Applies one of NumPy's ufuncs."""
+    """Applies one of NumPy's ufuncs. A request is refused if a short or unsigned integer would wrap around."""
+    y = _applied(function, *operands)
+    if isinstance(y, Value) and y.dtype.kind in "iu" and y.dtype != np.int64:
+        least, most = float(np.iinfo(y.dtype).min), float(np.iinfo(y.dtype).max)
+        y.g.refuse(jumps.holds(y.g, y.feature, lambda v: (v < least) | (v > most), [least, most]))
+    return y
+
+
+def _applied(function: Any, *operands: Any) -> Any:
     if not any(isinstance(x, Value) for x in operands):
         return function(*operands)
     g, a, b = _graph(operands), operands[0], operands[-1]
@@ -173,8 +202,25 @@ def apply(function: Any, *operands: Any) -> Any:
     x, constant = (a, b) if isinstance(a, Value) else (b, a)
     if isinstance(constant, (numbers.Real, np.bool_)) and (x is a or op not in ("Sub", "Div", "Pow")):
         return x.through(lambda v: function(v, constant), [(op, (float(constant),))])
-    precision = _precision(dtype := function(*(np.ones(1, x.dtype) if isinstance(x, Value) else x for x in operands)).dtype, operands)
-    return _computed(g.node(op, _tensor(g, a, precision), _tensor(g, b, precision)), dtype, operands)
+    return _combined(op, a, b, function(*(np.ones(1, x.dtype) if isinstance(x, Value) else x for x in operands)).dtype)
+
+
+def _combined(op: str, a: Any, b: Any, dtype: Any) -> Value:
+    g, precision = _graph([a, b]), _precision(dtype, [a, b])
+    sides = [_tensor(g, a, precision), _tensor(g, b, precision)]
+    # A proof in floats can add two of a request's doubles, to some 44 bits.
+    are_columns = all(isinstance(x, Value) and isinstance(x.feature, Number) and x.feature.steps == () and x.feature.source.given is not None for x in (a, b))
+    is_precise = are_columns and op in ("Add", "Sub") and precision is np.float32 and dtype == np.float64
+    y = g.cast(g.node(op, _tensor(g, a, np.float64), _tensor(g, b, np.float64)), np.float32) if is_precise else g.node(op, *sides)
+
+    def drift() -> str:
+        moved = [g.node(op, *(g.node("Add", side, _drift(g, x)) if k == i else side for k, side in enumerate(sides))) for i, x in enumerate((a, b)) if isinstance(x, Value)]
+        is_exact = g.apply("Equal", g.node("Add", _drift(g, a), _drift(g, b)), 0)
+        if op in ("Sub", "Div") and len(moved) == 2:  # A claim that is paid in full gives exactly 0 or 1.
+            is_exact = g.node("Or", is_exact, _compared(np.equal, a, b).flag)
+        return g.apply("Where", is_exact, 0, g.apply("Mul", g.distance(sides[0], []), 2.0**-20) if is_precise else g.distance(y, moved))
+
+    return _computed(y, dtype, [a, b], drift)
 
 
 def where(condition: Any, yes: Any, no: Any) -> Any:
@@ -186,7 +232,7 @@ def where(condition: Any, yes: Any, no: Any) -> Any:
     g, dtype = condition.g, np.result_type(_dtype(yes), _dtype(no))
     precision = _precision(dtype, [condition, yes, no])
     y = g.choice(_truth(g, condition), _tensor(g, yes, precision), _tensor(g, no, precision), precision)
-    return _computed(y, dtype, [condition, yes, no])
+    return _computed(y, dtype, [condition, yes, no], lambda: g.node("Where", _truth(g, condition), _drift(g, yes), _drift(g, no)))
 
 
 def filled(x: Any, fill: Any) -> Any:
@@ -214,7 +260,7 @@ def mapped(x: Any, table: Mapping[Any, Any], keeps_others: bool) -> Any:
         raise Unknown("it maps to strings, or mixes them with numbers")
     if _is_text(x):
         found = _looked_up(x.g, x.feature, list(table), lambda text: gap if _is_missing(text) else table.get(text, np.nan))
-        return Value(x.g, Number(Source(found, 0, 1, np.float32)), np.dtype(np.float64))
+        return Value(x.g, found, np.dtype(np.float64))
     if keeps_others and len(table) == 1 and isinstance(x.feature, Number) and x.feature.is_as_given:  # An encoder can still take the column.
         ((old, new),) = table.items()
         new = np.nan if _is_missing(new) else new
