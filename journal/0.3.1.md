@@ -1,10 +1,10 @@
 # Release 0.3.1
 
-This round is for bugs, and adds no features. It has four stages: bugs, speed, bugs, and bugs with the release.
+This round is for bugs, and adds no features. It has four stages: bugs, speed, bugs, and bugs with the release. **Stage 1 is done. Stage 2, for speed, is next.**
 
 ## Stage 1
 
-In progress. It is for lost data, wrong answers and holes.
+It was for lost data, wrong answers and holes. The [changelog](../CHANGELOG.md) says what users must do, [bugs](bugs/README.md) has a page for each, and the [known issues](../README.md#known-issues) are what is left.
 
 ### The formats
 
@@ -12,5 +12,74 @@ They were agreed at the start, so that they change once.
 
 - The storage's format goes from 2 to 4, by one stop and `store migrate`. No version is compiled again, so open work outlasts the stop. Later stages add to format 4 until it is released.
 - Calls between nodes may change freely, since 0.3.0 can't run beside 0.3.1.
-- The ledger may gain fields, commands and tables. A field's absence means what 0.3.0 meant. That covers commands that name what their sender saw, a job's counts by class of length (REC2), and an entry for each token (AC18).
+- The ledger may gain fields, commands and tables. A field's absence means what 0.3.0 meant. That covers commands that name what their sender saw, a job's counts by class of length (REC2), and an entry for each token (AC18). The last two are not built yet.
 - Receipts, cards and the commitments of published versions stay as they are.
+
+So far format 4 has branches of history, refused uploads and retirements, the counts of given-up segments, and copies of open work in the bucket. The locked backup's manifest has a format 2, with a golden file. The bucket's new objects have no golden file yet.
+
+### The rules
+
+| Rule | Its page | Its test | What ran |
+|---|---|---|---|
+| A backup is what a restore reads | [Page](a-backup-is-what-a-restore-reads.md) | `TestEveryBackupThatExitsZeroCanBeRestored` | 8 seeds, half from 0.3.0 |
+| A refusal is final | [Page](a-refusal-is-final.md) | Late copies in `storetest`, and in the histories | The 6 usual seeds |
+| One newer disk is enough | [Page](disks-that-go-back.md) | A model, and drills | 21 million states |
+| Gone is one state | [Page](gone-is-one-state.md) | `TestEveryCallAgreesOnWhatIsGone`, `TestSegmentsGoAndComeBack` | The usual seeds |
+| The relay blames only the record | The pages of CLI1 and CLI9 to CLI19 | The histories of `test/relay` | The usual seeds |
+| `prepare` takes only what it knows, by one comparison | [Fitted models](one-comparison.md), [modules](jumps-in-transformers.md) | `make check-fitted`, `make check-unseen` | 3,500 and 5,200 models, with no unmarked difference. 0.3.0 had 26 of 300, and 141 of 550 |
+| A value means the same by every way in, and keeps its mark | [Page](one-meaning.md) | `test/tables` | All of it |
+| Believe no plan or key from an upload | [ACC8](bugs/fixed/ACC8-a-malformed-manifest-killed-every-scheduler.md) | `TestNoFalseManifestIsPublishedOrHarmsANode` | The usual seeds |
+| Open work has a copy in the bucket | [Page](copies-of-open-work.md) | `TestAnOpenRequestOutlastsItsDatabase` | On real processes too |
+
+The generators ran before the last few fixes, and the independent tests below found what they had missed.
+
+### Independent tests of 0.3.0
+
+Three ran while the known bugs were being fixed. Each find has a page.
+
+| Test | Finds | What held |
+|---|---|---|
+| The record of clients' calls, against every promise | COR1 to COR3, which withhold results for a time | No loss, second outcome or wrong score in 95,832 calls, with 99 faults. It did not try Patroni, restores on PostgreSQL or six stores |
+| The clients | CON1 to CON12, and the lead that became CON13. Several were wrong scores | |
+| The operator's tools | ADM1 to ADM3, in restores | It did not run the chart, OIDC, large models or wrong clocks |
+
+### Independent tests of the fixes
+
+TESTS
+
+### What the fixes cost
+
+None of these was timed on a quiet machine. Stage 2 should time them first.
+
+| Fix | Cost |
+|---|---|
+| A sealer compiles each upload | 141 more core-seconds for the 60M model. Its effect on in-line waits is unknown |
+| The built-in state keeps the IDs of 288 segments, not 32 | Not measured |
+| Copies of open work | A third call to the bucket for each accepting transaction, and about 2 ms on a median of 25 to 60 |
+| Checking a bucket's backup | Each run lists all versions, and reads up to a GiB. At 10 million results `restore` took 1.4 to 2.0 s, against 0.8 |
+| `prepare` | A median of 0.98 times 0.3.0's time for fitted models, and 1.25 for files. Six of 214 small cases, and some tiny modules, take over twice as long |
+| Python's `run`, `prove` and `verify` of plain arrays | One more import. A small `run` went from 0.07 to 0.145 core-seconds |
+| The relay's batches are bounded by bytes | With receipts, at most about 1,000 claims for each wait, where 20,000 could exhaust it |
+| Two machines whose clocks disagree | They stop, where the larger one's clock won |
+
+### What is not done
+
+- 200 new histories, `make check` and `make check-large` did not run, for want of cores. Nor did any benchmark, or any test on several machines.
+- [PRF6](bugs/PRF6-a-receipt-shows-another-tenants-length.md) has a fix that was taken out. It waits for KNO32's cure in admission.
+- KN2 and KN14 are narrowed, and their pages argue that the rest is impossible from inside. A fence in a shared bucket, and asking witnesses before serving, were weighed and not built.
+- The known issues with a star have no marked test.
+
+### Leads
+
+Nobody has traced these.
+
+- After a failover to a mirror of Kafka, the relay takes the copied offsets for an earlier topic's, and repeats every result.
+- `restore --stores` believes what `--for-hosts` found, even if the old cluster has run since.
+- On PostgreSQL, restores with, without and again with `--keep-tokens` leave the tokens revoked. A go-on from an empty database once forgot a given-up job that had no outcome.
+- A move drops the witnesses, and only the guide to locked backups says so. A cluster that is restored without `--from` forgets its retired master keys.
+- `store replace` and `keys replace` may fail if a node's folder was moved to its host. The chart lets `maxCores` buy more replicas than may enrol.
+- One standard request for each of 200 versions: 44 of 157 missed a deadline of 30 s, on crowded cores.
+- A damaged manifest is read again for ever. The cache of jobs' line indexes has COR1's four slots. `GET /v1/jobs` may pass its reply's limit for jobs of mixed lengths. A request that has moved to a longer class is stranded if that class loses its provers.
+- A locked backup's latest ledger is chosen among 32 manifests, which a long fault of the clock beside three writers could pass.
+- Over 575 tokens, equal keys beside a dominant one may lose weight with no mark. A module's rule for exactly one position is found only by trial.
+- `TestReasonsNotesAndDatesOutlastARestoreFromTheBucket` and `TestStoresComeBackOnceTheirFilesCanBeReadAgain` each failed once, at a load of over three times the cores.

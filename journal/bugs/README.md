@@ -30,6 +30,18 @@ IDs of two letters are from the tests of 0.2.0, and of the fixes that followed i
 | MS | other operators like those that were mended | DC, DL, DO | the core, the clients and the operator's tools, last |
 | FA, FM, FS, GC, GM, GX | the last fixes | EA, EH, EL, EM, ER, ES | our own reading, and the histories |
 
+IDs of three letters are from the tests of 0.3.0, and of [the fixes of 0.3.1](../0.3.1.md).
+
+| Letters | Test of | Letters | Test of |
+|---|---|---|---|
+| STO | the built-in stores | MOD, TXT | `prepare`, of tables and of texts |
+| EXT | PostgreSQL and S3 | PRF | the proofs and the importer |
+| OPS, ADM | the operator's tools | CLI, CON | the clients and the relay |
+| REC, COR | the promises, from outside | WEB, RPT | the pages and the reports |
+| ACC | access and the API | LIM, BIG | the limits, on one machine and on 45 |
+| KNO | what the project had admitted | DES | the design, by reading |
+| LED | the others' leads | FX and a letter | a group of fixes |
+
 ## What the fixes of 0.2.1 cost
 
 72850567 and 9d6bb76c ran in turn, three times each, on 32 cores of an AMD EPYC: `bench --model large --provers 8 --rate 400 --duration 60s --faults stall=0.005,hold=120s`.
