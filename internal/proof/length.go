@@ -87,7 +87,7 @@ type keyRoots struct{ known sync.Map }
 
 func (r *keyRoots) root(program *lower.Program, opening whir.Params) receipt.Digest {
 	commit := func() receipt.Digest {
-		if program.KeyLayouts(opening.LogRows)[0].KeptBytes(opening) > mostWholeKey {
+		if program.KeyLayouts(opening.LogRows)[0].KeptBytes(opening) > mostWholeKey() {
 			return hash.Bytes(program.ConstantsRoot(opening, program.Constants()))
 		}
 		var memory arena.Arena

@@ -63,7 +63,7 @@ func cutsFor(card *receipt.Card) (candidates [][]int) {
 }
 
 // A key that would take over mostWholeKey bytes is made a part at a time.
-const mostWholeKey = 512 << 20
+func mostWholeKey() int64 { return min(512<<20, localMemory()/2) }
 
 // keyBytes allows for the largest slice's constants, of two bytes each, and for making their root.
 func (d *draft) keyBytes() (most int64) {
@@ -72,7 +72,7 @@ func (d *draft) keyBytes() (most int64) {
 			key := class{p, p.Classes[0]}.sliceKey(node)
 			for _, layout := range key.KeyLayouts(key.KeyOpening.LogRows) {
 				making := layout.KeptBytes(key.KeyOpening)
-				if making > mostWholeKey {
+				if making > mostWholeKey() {
 					making = layout.RootBytes(key.KeyOpening)
 				}
 				most = max(most, making+2*int64(layout.Columns)<<layout.LogRows)

@@ -6,7 +6,7 @@
 
 **Cause.** A sealer now makes every key, and made each with its whole matrix and codewords in memory. The coarsest cut's slices are as large as a prover's task of 6 GiB allows.
 
-**Fix.** A key of over 512 MiB is made a sixteenth at a time, as a sealer already made the root of a link. It needs little more than the slice's weights. `model commit` and `publish` gain the same room.
+**Fix.** A key of over 512 MiB, or a quarter of the heap, is made a sixteenth at a time, as a sealer already made the root of a link. It needs little more than the slice's weights. `model commit` and `publish` gain the same room.
 
 **Tests.** `TestASealersUsualHeapHasRoomForEveryKeyOfACoarseCut` failed before. `TestRootOfIsTheCommitment` and `TestAKeyMadeInPartsHasTheSameRoot` hold the new way to the old.
 
