@@ -99,6 +99,7 @@ func (n *network) awaitStatus(gateway deploy.Node, down ...string) (status api.S
 	}
 	e2e.Eventually(n.t, func() bool {
 		_, body := n.Call(n.Layout.AdminToken, "GET", gateway.URL+"/v1/admin/status", "")
+		status = api.Status{} // or a field that the answer leaves out would keep its earlier value
 		return json.Unmarshal(body, &status) == nil && status.Ready && (status.Sound || len(down) > 0) && len(status.Nodes) == len(want) &&
 			!slices.ContainsFunc(want, func(node api.Node) bool { return !slices.Contains(status.Nodes, node) })
 	})
