@@ -45,7 +45,26 @@ Three ran while the known bugs were being fixed. Each find has a page.
 
 ### Independent tests of the fixes
 
-TESTS
+A new test read each group of fixes, and tried it on the real system for about half an hour. Each also checked that group's changes to older tests.
+
+| Group | Finds | Of which the fixes had caused | Left open |
+|---|---|---|---|
+| The relay, restores' terms, uploads and the migration | FXA1 to FXA5 | 3, one of them a loss of results | |
+| The built-in stores | FXS1 to FXS3 | 2, one of them a wrong 404 | |
+| Backups | FXB1 to FXB4 | | |
+| Given-up outcomes | FXG1 to FXG3 | 1, which weakened a promise | FXG2 |
+| Tables and audits | FXT1 to FXT5 | 1 | |
+| Fitted models | FXF1 to FXF11 | 6, one of them a wrong score | FXF11, and needless marks in FXF3 and FXF10 |
+| Modules and transformers | FXM1 to FXM3 | 1 | A part of FXM3 |
+EXTERNAL
+
+**The fixes of these finds have had no new test of their own**, but for FXA1 to FXA3. Those of FXS2, FXB3 and FXG3 had a second reader. Nor have the small fixes of DES4, DES9, DES11, KNO20, KNO28, REC4 and WEB4 to WEB7.
+
+The changed tests were judged as strict as before, with these exceptions.
+
+- Two shared set-ups of the Python tests pass `tolerance=0.25`, so their callers no longer show that a file is taken by default. Their checks of the results are the same. Which of them need it may depend on the processor.
+- `TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment` is unchanged, but no longer needs the early flush that it was for.
+- The histories have new steps, so each seed draws others than before.
 
 ### What the fixes cost
 
@@ -54,7 +73,7 @@ None of these was timed on a quiet machine. Stage 2 should time them first.
 | Fix | Cost |
 |---|---|
 | A sealer compiles each upload | 141 more core-seconds for the 60M model. Its effect on in-line waits is unknown |
-| The built-in state keeps the IDs of 288 segments, not 32 | Not measured |
+| The built-in state keeps the IDs of 288 segments, not 32 | With 2,048 lone requests in each, the state grew from 4.3 to 38.5 MB, and a commit from 105 to 189 ms, in one run. With 64 it was no slower |
 | Copies of open work | A third call to the bucket for each accepting transaction, and about 2 ms on a median of 25 to 60 |
 | Checking a bucket's backup | Each run lists all versions, and reads up to a GiB. At 10 million results `restore` took 1.4 to 2.0 s, against 0.8 |
 | `prepare` | A median of 0.98 times 0.3.0's time for fitted models, and 1.25 for files. Six of 214 small cases, and some tiny modules, take over twice as long |
@@ -81,5 +100,8 @@ Nobody has traced these.
 - One standard request for each of 200 versions: 44 of 157 missed a deadline of 30 s, on crowded cores.
 - A damaged manifest is read again for ever. The cache of jobs' line indexes has COR1's four slots. `GET /v1/jobs` may pass its reply's limit for jobs of mixed lengths. A request that has moved to a longer class is stranded if that class loses its provers.
 - A locked backup's latest ledger is chosen among 32 manifests, which a long fault of the clock beside three writers could pass.
-- Over 575 tokens, equal keys beside a dominant one may lose weight with no mark. A module's rule for exactly one position is found only by trial.
+- Over 575 tokens, equal keys beside a dominant one may lose weight with no mark. `nn.TransformerEncoder`'s fast path differs from its export at padded positions, and only one made request showed it.
+- A comparison in float32 with a round threshold, before a linear model, may go unmarked. `[1 250.50]` in a cell is read as two items.
+- A `GiveUp` command of 0.3.0 that a lagging store first applies under 0.3.1 may make its state differ. While every index has a gap, the state forgets nothing.
+- If an old cluster erases a tenant from a backup that a new one still reads, the new one answers 404. `fsck` has no `--as-of`, so it can't check a bucket with two signers. One damaged file of a model blocks a folder's restore.
 - `TestReasonsNotesAndDatesOutlastARestoreFromTheBucket` and `TestStoresComeBackOnceTheirFilesCanBeReadAgain` each failed once, at a load of over three times the cores.
