@@ -191,3 +191,26 @@ func TestALateCopyOfAnEarlierIncarnationOpensNothing(t *testing.T) {
 		check(bucketOf(config).Put(ctx, name, late))
 	}
 }
+
+// Served time begins again in an empty database. So a later request's stamp may be below an earlier database's counter.
+func TestReopenedWorkDoesNotExpireByAnOldDatabasesServedTime(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	for range 2 { // which wins the election, and then saves the count
+		must(open(t, config).Elect(ctx, store.ElectRequest{Holder: "scheduler-1", Token: "token", Standing: store.Standing{Served: 2 * time.Hour}}))
+	}
+	goBack := snapshot(t, config)
+	emptyDatabase(t, config)
+	check(goOn(t, config))
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	r := storetest.Request(1, v)
+	r.Expires = time.Hour
+	must(s.Accept(ctx, r, v))
+	goBack()
+	check(goOn(t, config))
+	s = open(t, config)
+	if served := must(s.Elect(ctx, store.ElectRequest{})).Served; served != 0 || stateOf(t, s, 1) != store.Open {
+		t.Errorf("the request is in state %d, and has already lost %v of its hour", stateOf(t, s, 1), served)
+	}
+}

@@ -167,7 +167,6 @@ func (r *repair) beginLoad(ctx context.Context, c *store.Contents, from store.Bl
 			return store.ErrMayLack
 		}
 		t.Changes = max(t.Changes, int64(c.Promises)) // so that a later backup may update this one
-		t.Leader.Served = 0                           // by which the backup's requests were not stamped
 		t.Jobs, t.JobReach = max(t.Jobs, c.JobCounts.Last), max(t.JobReach, c.JobCounts.Reach)
 		t.setFormat(c.Format.Restored())
 		if !resumes {

@@ -179,6 +179,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
 		t.Had, t.Loading, t.Filled, t.NothingToCount = 0, "", filled, empty && t.isCounted()
+		t.Leader.Served = 0 // since another counter may have stamped the work that a backup or a copy has brought
 		return nil
 	}, readValue(&open, `SELECT count(*) FROM open_requests`), readFilled(&filled), readValue(&empty, `SELECT `+lacksTallies+` OR `+lacksUsage))
 }
