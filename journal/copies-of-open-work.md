@@ -18,7 +18,7 @@ The main job is a verified score within a second, so a cure must not add a round
 - *A stale copy would give a second outcome to a request whose first has expired.* A copy names the head at which its work was open. The repair takes it when its replay reaches that head, and the later segments decide the work as they do an old database's. No new rule was needed for expiries, names that are used again, or lost segments.
 
 Each incarnation begins with copies of all that is open, and so does the migration. So a repair reads only the last incarnation's, and a late copy of abandoned work opens nothing.
-Release 0.3.0 passes over the folder, since no name in it is a hash. It misreads nothing, so the bucket needs no new fence.
+Release 0.3.0 passes over the folder, so its go-on would lose that work. At first the bucket had [no fence against it](bugs/fixed/FXE2-an-earlier-release-went-on-without-the-copies.md).
 
 ## Cost
 

@@ -107,6 +107,9 @@ func (f file) segment() *segment {
 // keyring returns the zero value unless the file is one.
 func (f file) keyring() (record store.Keyring) {
 	if filepath.Base(f.path) == "keyring" {
+		if rest, err := codec.UnmarshalFirst(f.data, new(string)); err == nil { // a bucket's begins with a fence
+			f.data = rest
+		}
 		codec.UnmarshalFirst(f.data, &record)
 	}
 	return record

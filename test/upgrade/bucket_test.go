@@ -73,6 +73,22 @@ func TestAnEarlierReleaseCannotTakeAMigratedBucketOrCutItsBills(t *testing.T) {
 	old.Refused(t, refusal, goOn) // though this release's go-on has written the keyring again
 }
 
+// Its go-on would begin an incarnation with no copies of the open work.
+func TestTheLastReleaseCannotGoOnWithoutAMigratedBucketsOpenWork(t *testing.T) {
+	t.Parallel()
+	n := unpackFrom(t, "testdata/0.3.0.tar.zst", "external", "open")
+	n.Run(t, 0, nil, migrate)
+	old := &e2e.Network{Dir: n.Dir, Program: e2e.Release(t, "0.3.0")}
+	for range 2 { // since this release's go-on writes the keyring again
+		n.emptyDatabase(t)
+		old.Refused(t, "cannot unmarshal", goOn)
+		n.Run(t, 0, nil, goOn)
+	}
+	n.Run(t, 0, nil, migrate)
+	n.start(t)
+	n.outcome(t, "open")
+}
+
 // The go-on gives the database this release's format, so gateways serve before the migration.
 func TestAGoOnFromTheFirstReleasesBucketAloneFreesNoID(t *testing.T) {
 	t.Parallel()

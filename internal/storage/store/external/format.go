@@ -6,10 +6,12 @@ package external
 //
 // That fence is lost with the database. Given an empty database or an old dump, an earlier release would go on with the bucket, and
 // serve from segments and models that it can't read whole. So the bucket's keyring has a fence too, and those releases can't decode it.
+// Release 0.3.0 would go on without the copies of open work. It passes over a value after the keyring, so another comes before it.
 
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -17,6 +19,9 @@ import (
 )
 
 const fenceText = "the storage has been migrated: run release 0.3.0 or later"
+
+// The bucket's keyring lies between these.
+var fenceBefore, fenceAfter = codec.Marshal("the storage has been migrated: run release 0.3.1 or later"), codec.Marshal(fenceText)
 
 // These are the last changes of the tables that the releases before 0.3.0 can use, and that 0.3.0 can. The later changes are made only
 // once those releases are shut out.
@@ -28,29 +33,35 @@ func (s *state) setFormat(f store.Format) {
 	}
 }
 
-// fenceCopy puts a second value after an encoded keyring, unless the earlier releases may still use the storage.
+// fenceCopy gives an encoded keyring the fences against the releases that may no longer use the storage.
 func fenceCopy(copied []byte, f store.Format) []byte {
-	if f == store.Unnumbered {
+	switch {
+	case f == store.Unnumbered:
 		return copied
+	case f < store.Migrating:
+		return slices.Concat(copied, fenceAfter)
 	}
-	return append(copied, codec.Marshal(fenceText)...)
+	return slices.Concat(fenceBefore, copied, fenceAfter)
 }
 
-func isFenced(copied []byte) bool { return bytes.HasSuffix(copied, codec.Marshal(fenceText)) }
+func unfenced(copied []byte) []byte {
+	return bytes.TrimSuffix(bytes.TrimPrefix(copied, fenceBefore), fenceAfter)
+}
 
 func (s *ledger) bucketIsFenced(ctx context.Context) (bool, error) {
 	copied, err := s.bucket.Get(ctx, keyringObject)
 	if blobs.IsLoss(err) {
 		return false, nil
 	}
-	return isFenced(copied), err
+	return bytes.HasSuffix(copied, fenceAfter), err
 }
 
 // fenceBucket leaves alone a copy of the keyring that is missing or damaged. The next call of Keyring writes that, with its fence.
 func (s *ledger) fenceBucket(ctx context.Context, f store.Format) error {
 	return retry(ctx, func() error {
 		return s.bucket.Rewrite(ctx, keyringObject, func(copied []byte) ([]byte, bool) {
-			return fenceCopy(bytes.Clone(copied), f), len(copied) > 0 && !isFenced(copied)
+			fenced := fenceCopy(unfenced(copied), f)
+			return fenced, len(copied) > 0 && len(fenced) > len(copied)
 		})
 	})
 }

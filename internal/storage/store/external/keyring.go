@@ -77,7 +77,7 @@ func (s *ledger) mendCopy(ctx context.Context, seen state, current, copied dated
 	return retry(ctx, func() error {
 		return s.bucket.Rewrite(ctx, keyringObject, func(data []byte) ([]byte, bool) {
 			var there datedKeyring
-			codec.UnmarshalFirst(data, &there) // one that is lost is none
+			codec.Unmarshal(unfenced(data), &there) // one that is lost is none
 			// A later one that has come since the database was read is another process's change.
 			return fenceCopy(codec.Marshal(current), seen.Format), current.Replaces(there.Keyring) || current.overtakes(there) && bytes.Equal(there.Wrapped, copied.Wrapped)
 		})
@@ -107,7 +107,7 @@ func (s *ledger) copiedKeyring(ctx context.Context) (copied datedKeyring, _ erro
 		return copied, nil
 	}
 	if err == nil {
-		_, err = codec.UnmarshalFirst(data, &copied) // see fenceCopy
+		err = codec.Unmarshal(unfenced(data), &copied)
 	}
 	return copied, err
 }
