@@ -104,6 +104,32 @@ class FunctionsTest(ClosedTest):
                 model = chain(pre.FunctionTransformer(lambda x, function=function: x[["amount"]].assign(feature=function(x))), vote)
                 self.assertGreaterEqual(self.taken(model, rows(TRAIN), rows(LATER), samples=rows(TRAIN)[:200]), least)
 
+    def balanced(self, function: Any) -> float:
+        """A fifth of these claims balance to the cent, so a double's last bit decides a test of their balance. No sample does."""
+
+        def rows(frame: pd.DataFrame) -> pd.DataFrame:
+            billed, own = frame.amount.round(2), frame.premium.round(2)
+            return frame[["age"]].assign(billed=billed, own=own, paid=(billed - own + (frame.age % 5 - 2) * 10).round(2), half=billed / 2, days=frame["count"] + 1)
+
+        model, train = chain(pre.FunctionTransformer(lambda x: x[["age"]].assign(feature=1.0 * function(x))), f.logistic()), rows(TRAIN)
+        return self.taken(model, train, rows(LATER), samples=train[train.age % 5 == 0][:2])
+
+    def test_a_comparison_of_several_columns_in_floats(self) -> None:
+        for name, function, least in [
+            ("with a column", lambda x: x.paid + x.own > x.billed, 0.6), ("with 0", lambda x: x.billed - x.paid - x.own > 0, 0.6),
+            ("of whole numbers", lambda x: x.days / x.age >= 0.125, 1), ("of equal columns", lambda x: x.half * 2 - x.billed < 0, 1),
+        ]:  # fmt: skip
+            with self.subTest(name):
+                self.assertGreaterEqual(self.balanced(function), least)
+
+    def test_a_rounding_of_several_columns_in_floats(self) -> None:
+        for name, function, least in [
+            ("a balance", lambda x: np.ceil((x.billed - x.paid - x.own) / 30), 0.6), ("a share", lambda x: (x.billed / x.own).round(1), 0.95),
+            ("twice", lambda x: (np.floor(x.billed / x.own) + (x.paid / x.own).round() * 5).astype(int), 0.95), ("of whole numbers", lambda x: x.days * x.age % 7 + x.age / x.days // 1, 1),
+        ]:  # fmt: skip
+            with self.subTest(name):
+                self.assertGreaterEqual(self.balanced(function), least)
+
     def test_a_test_of_pandas_na_has_no_score(self) -> None:
         train, later = (frame[["amount", "age", "kind"]].convert_dtypes() for frame in (TRAIN, LATER))
         model = chain(pre.FunctionTransformer(lambda x: x.assign(age=x.age + 1 < 30, kind=x.kind == "fire").astype(float)), f.xgb())

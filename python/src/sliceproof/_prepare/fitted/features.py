@@ -23,7 +23,8 @@ Function = Callable[[Array], Array]
 #: One ONNX operator, with its second operand if it has one. "Fill" replaces NaN, "Swap" its first value by its second, and "Single" rounds to float32.
 Step = tuple[str, tuple[Any, ...]]
 _EXCHANGES = "Fill", "Swap", "Single"
-_JUMPS = "Floor", "Ceil", "Round", "Trunc", "Mod", "Swap"
+_ROUNDINGS = "Floor", "Ceil", "Round", "Trunc"
+_JUMPS = *_ROUNDINGS, "Mod", "Swap"
 ROUNDING = 2.0**-22  # of a float32: how far a few roundings may move it
 UNNAMED = -1  # the reason of a column that no reason names
 
@@ -239,11 +240,23 @@ class Graph(Writer):
             source = feature.source
             drift = self.drift_of(Number(source)) if feature.steps else source.drift() if source.drift else self.pick(source.error, [source.index], source.width)
             moved = [self.dense([replace(feature, source=Source(self.node("Add", self.block([source], np.float32), drift), 0, 1, np.float32))])]
-            is_exact = self.node("And", is_exact, self.apply("Equal", drift, 0))
+            if not any(op in _ROUNDINGS for op, _ in feature.steps or ()):  # mark_rounding has seen to any other.
+                is_exact = self.node("And", is_exact, self.apply("Equal", drift, 0))
         elif isinstance(feature, Number) and feature.steps == () and feature.source.given is not None:
             double = self.block([feature.source], np.float64)
             is_exact = self.apply("Equal", self.cast(self.node("Sub", double, self.cast(self.cast(double, np.float32), np.float64)), np.float32), 0)
         return self.apply("Where", is_exact, 0, self.distance(x, moved))
+
+    def mark_rounding(self, feature: Feature, steps: Sequence[Step]) -> None:
+        """Marks a result in floats if a feature's drift could decide to which whole number some further steps round it."""
+        if self.trees_only or not isinstance(feature, Number) or feature.steps is None or not is_adrift(feature):
+            return
+        for k, (op, constants) in enumerate(steps):
+            if op in (*_ROUNDINGS, "Mod"):
+                operand = replace(feature, steps=(*feature.steps, *steps[:k], *[("Div", constants)] * (op == "Mod")))
+                x, drift = self.dense([operand]), self.drift_of(operand)
+                low, high = (self._step("Floor" if op == "Mod" else op, self.node(side, x, drift), np.zeros(0, np.float32)) for side in ("Sub", "Add"))
+                self.marks.append(self.node("Less", low, high))
 
     def refuse(self, condition: str) -> None:
         """Has the card refuse a request for which a tensor of booleans is true, by an index outside a table. A proof in floats can only mark it."""

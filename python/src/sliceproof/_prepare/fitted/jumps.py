@@ -82,6 +82,10 @@ def _mark_near(g: Graph, source: Source, jumps: Array) -> None:
         return
     x, jumps = g.pick(source.tensor, [source.index], source.width), jumps[np.isfinite(jumps)]
     error: Any = g.pick(source.error, [source.index], source.width) if source.error else None
+    if source.drift and len(ordinary := jumps[np.abs(jumps) < 1e30]):  # Rounded operands may move a value off a round jump too.
+        drift = source.drift()
+        reach = g.apply("Where", g.apply("Greater", drift, 0), g.node("Add", drift, g.distance(x, [])), 0)
+        g.marks.append(g.apply("Less", g.apply("Abs", g.apply("Sub", x, np.where(np.abs(ordinary) < 1e-30, 0, ordinary))), reach))
     if source.is_rounded and not error:  # A value that lies on a round jump, such as 0.5, is exact.
         jumps = jumps[np.abs(jumps - np.round(jumps * 16) / 16) > ROUNDING * np.maximum(np.abs(jumps), 1)]
         error = ROUNDING * np.abs(jumps)

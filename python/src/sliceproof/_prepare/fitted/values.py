@@ -47,6 +47,7 @@ class Value:
             raise Unknown("it computes on strings")
         dtype = function(np.ones(1, self.dtype)).dtype
         precision = np.float32 if dtype == np.float32 else np.float64
+        self.g.mark_rounding(self.feature, steps)
         return Value(self.g, self.feature.through(lambda x: function(x.astype(precision)), steps, precision), dtype)
 
 
@@ -159,7 +160,10 @@ def _compared(function: Any, a: Any, b: Any) -> Value:
     if precision is np.float32 and dtype != np.float32 and _column([a]) and _column([b]):
         difference = g.cast(g.node("Sub", _tensor(g, a, np.float64), _tensor(g, b, np.float64)), np.float32)
         return _flag(g.node(_COMPARISONS[function], difference, np.zeros((), np.float32)), a, b)
-    return _flag(g.node(_COMPARISONS[function], _tensor(g, a, precision), _tensor(g, b, precision)), a, b)
+    sides = _tensor(g, a, precision), _tensor(g, b, precision)
+    if not g.trees_only and precision is np.float32 and any(isinstance(x, Value) and is_adrift(x.feature) for x in (a, b)):
+        g.marks.append(g.node("Less", g.node("Abs", g.node("Sub", *sides)), g.node("Add", _drift(g, a), _drift(g, b))))
+    return _flag(g.node(_COMPARISONS[function], *sides), a, b)
 
 
 def apply(function: Any, *operands: Any) -> Any:
@@ -216,7 +220,7 @@ def _combined(op: str, a: Any, b: Any, dtype: Any) -> Value:
     def drift() -> str:
         moved = [g.node(op, *(g.node("Add", side, _drift(g, x)) if k == i else side for k, side in enumerate(sides))) for i, x in enumerate((a, b)) if isinstance(x, Value)]
         is_exact = g.apply("Equal", g.node("Add", _drift(g, a), _drift(g, b)), 0)
-        if op in ("Sub", "Div") and len(moved) == 2:  # A claim that is paid in full gives exactly 0 or 1.
+        if op in ("Sub", "Div") and _column([a]) and _column([b]):  # A claim that is paid in full gives exactly 0 or 1.
             is_exact = g.node("Or", is_exact, _compared(np.equal, a, b).flag)
         return g.apply("Where", is_exact, 0, g.apply("Mul", g.distance(sides[0], []), 2.0**-20) if is_precise else g.distance(y, moved))
 
