@@ -98,7 +98,7 @@ func loadLayout(dir string) (*deploy.Layout, error) {
 
 // loadAdmin reads the configuration with which the operator calls nodes. dir is the value of --dir.
 func loadAdmin(dir string) (*cluster.Config, error) {
-	config, err := deploy.LoadAdmin(dir)
+	config, err := cluster.LoadOwnConfig(filepath.Join(dir, string(cluster.Admin), cluster.ConfigFile))
 	if err != nil {
 		return nil, usageError(fmt.Errorf("--dir: %w", err))
 	}

@@ -54,7 +54,7 @@ type nodeCmd struct {
 
 func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	log := con.neverBlock().Logger(c.LogLevel)
-	config, err := daemon.Outwait(ctx, log, func() (*cluster.Config, error) { return cluster.LoadConfig(c.Config) })
+	config, err := daemon.Outwait(ctx, log, func() (*cluster.Config, error) { return cluster.LoadOwnConfig(c.Config) })
 	if err != nil || config == nil {
 		return err
 	}

@@ -140,7 +140,7 @@ func stopIfUnmigrated(ctx context.Context, dir string, stop context.CancelCauseF
 
 // checkPorts turns a node that would fail again and again into one clear error.
 func checkPorts(n deploy.Node) error {
-	config, err := cluster.LoadConfig(n.Config)
+	config, err := cluster.LoadOwnConfig(n.Config)
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,11 @@ func TestANewClusterInheritsWhatAnyStoreHasTakenAway(t *testing.T) {
 	check("one store")
 	c.StopStore("store-3")
 	check("one disk")
+	for _, name := range []string{"store-3", string(cluster.Admin)} {
+		path := filepath.Join(c.Dir, name, cluster.ConfigFile)
+		must(0, os.WriteFile(path, append([]byte(`{"comment": "ours",`), must(os.ReadFile(path))[1:]...), 0o600))
+	}
+	check("one disk, whose node.json has a comment,")
 }
 
 func TestANodeWithNoFolderHereCanBeRevoked(t *testing.T) {

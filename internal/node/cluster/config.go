@@ -145,12 +145,17 @@ type Config struct {
 // ConfigFile is the name of the Config in a node's folder.
 const ConfigFile = "node.json"
 
+// LoadOwnConfig is LoadConfig for a process that will run by the file. It refuses an unknown field, since whoever typed it would count on it.
+func LoadOwnConfig(path string) (*Config, error) {
+	return LoadConfig(path, jsonv2.RejectUnknownMembers(true))
+}
+
 // LoadConfig reads a node's configuration. Paths in the file are relative to
-// it, so that a node's folder can be copied to any place on its host. An unknown field is refused,
-// since whoever typed it would count on it.
-func LoadConfig(path string) (*Config, error) {
+// it, so that a node's folder can be copied to any place on its host. An unknown field is passed over,
+// since a caller may take any error for a folder that is on another host, and do without that node's revocations.
+func LoadConfig(path string, options ...json.Options) (*Config, error) {
 	c := Config{Path: path, Keys: KeysFile}
-	if err := ReadJSON(path, &c, jsonv2.RejectUnknownMembers(true)); err != nil {
+	if err := ReadJSON(path, &c, options...); err != nil {
 		return nil, err
 	}
 	if c.Retention.Duration != 0 && c.Retention.Duration < time.Second {

@@ -17,7 +17,7 @@ func TestAMisspeltSettingIsRefusedByName(t *testing.T) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := LoadConfig(path)
+		_, err := LoadOwnConfig(path)
 		if (err != nil) != (misspelt != "") || err != nil && !strings.Contains(err.Error(), misspelt) {
 			t.Errorf("%s gives %v", text, err)
 		}

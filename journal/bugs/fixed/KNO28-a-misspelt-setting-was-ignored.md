@@ -6,7 +6,7 @@
 
 **Cause.** The file's reader passed over unknown fields, so that it could read other releases' files.
 
-**Fix.** `cluster.LoadConfig` refuses an unknown field, at any depth, and names it. No release has dropped a field, and all 61 such files of the recorded clusters of 0.1.0, 0.2.1 and 0.3.0 load.
+**Fix.** `cluster.LoadOwnConfig` refuses an unknown field, at any depth, and names it. No release has dropped a field, and all 61 such files of the recorded clusters of 0.1.0, 0.2.1 and 0.3.0 load.
 
 **Test.** `TestAMisspeltSettingIsRefusedByName` failed before the fix.
 
