@@ -15,7 +15,7 @@ They were agreed at the start, so that they change once.
 - The ledger may gain fields, commands and tables. A field's absence means what 0.3.0 meant. That covers commands that name what their sender saw, a job's counts by class of length (REC2), and an entry for each token (AC18). The last two are not built yet.
 - Receipts, cards and the commitments of published versions stay as they are.
 
-So far format 4 has branches of history, refused uploads and retirements, the counts of given-up segments, and copies of open work in the bucket. The locked backup's manifest has a format 2, with a golden file. The bucket's new objects have no golden file yet.
+So far format 4 has branches of history, refused uploads and retirements, the counts of given-up segments, and copies of open work in the bucket. The locked backup's manifest has a format 2, with a golden file. The bucket's new objects and its fence have no golden file yet.
 
 ### The rules
 
@@ -56,7 +56,7 @@ A new test read each group of fixes, and tried it on the real system for about h
 | Tables and audits | FXT1 to FXT5 | 1 | |
 | Fitted models | FXF1 to FXF11 | 6, one of them a wrong score | FXF11, and needless marks in FXF3 and FXF10 |
 | Modules and transformers | FXM1 to FXM3 | 1 | A part of FXM3 |
-EXTERNAL
+| PostgreSQL and S3 | FXE1 and FXE2 | Both were gaps in the cure of R2 | |
 
 **The fixes of these finds have had no new test of their own**, but for FXA1 to FXA3. Those of FXS2, FXB3 and FXG3 had a second reader. Nor have the small fixes of DES4, DES9, DES11, KNO20, KNO28, REC4 and WEB4 to WEB7.
 
@@ -64,6 +64,7 @@ The changed tests were judged as strict as before, with these exceptions.
 
 - Two shared set-ups of the Python tests pass `tolerance=0.25`, so their callers no longer show that a file is taken by default. Their checks of the results are the same. Which of them need it may depend on the processor.
 - `TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment` is unchanged, but no longer needs the early flush that it was for.
+- `TestAHostHasOneVote` reverses one case, for DC4.
 - The histories have new steps, so each seed draws others than before.
 
 ### What the fixes cost
@@ -99,6 +100,7 @@ Nobody has traced these.
 - `store replace` and `keys replace` may fail if a node's folder was moved to its host. The chart lets `maxCores` buy more replicas than may enrol.
 - One standard request for each of 200 versions: 44 of 157 missed a deadline of 30 s, on crowded cores.
 - A damaged manifest is read again for ever. The cache of jobs' line indexes has COR1's four slots. `GET /v1/jobs` may pass its reply's limit for jobs of mixed lengths. A request that has moved to a longer class is stranded if that class loses its provers.
+- DC4 might be narrowed further: a clock that is earlier than the log's last time is surely the wrong one. Each go-on leaves some empty objects under `drafts/`.
 - A locked backup's latest ledger is chosen among 32 manifests, which a long fault of the clock beside three writers could pass.
 - Over 575 tokens, equal keys beside a dominant one may lose weight with no mark. `nn.TransformerEncoder`'s fast path differs from its export at padded positions, and only one made request showed it.
 - A comparison in float32 with a round threshold, before a linear model, may go unmarked. `[1 250.50]` in a cell is read as two items.
