@@ -146,8 +146,6 @@ type Confirmation struct {
 	// These are never left out, and the Sum does not cover them. Stores are as this one knows them.
 	Stores []cluster.Peer
 	Voting bool
-	// Empty says that the store has no data, and is in no incarnation.
-	Empty bool `cbor:",omitempty"`
 	// LossSerial is that of a store.Lease.
 	LossSerial uint64 `cbor:",omitempty"`
 	// TellsNews says that the next call may give the complement of Sum. If its reply is OnlyNews, that has only the Tokens that are new.

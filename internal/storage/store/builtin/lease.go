@@ -42,7 +42,6 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 	}
 	var lease store.Lease
 	told := map[uint64]*Confirmation{}
-	empty := 0
 	var failures []error
 	var confirming []cluster.Peer
 	for awaited, latest := len(stores), stores; 2*len(confirming) <= len(stores); awaited-- {
@@ -50,18 +49,11 @@ func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, er
 			return nil, fmt.Errorf("%w: %w", store.ErrUnavailable, cmp.Or(errors.Join(failures...), errReplaced))
 		}
 		a := <-answers
-		if a.err == nil && a.Empty {
-			if empty++; 2*empty >= len(stores) { // so more are impaired than may be, and the rest could have missed anything
-				a.err = errors.New("too many stores have empty disks")
-			}
-		}
 		if a.err != nil {
 			failures = append(failures, a.err)
 			continue
 		}
-		if !a.Empty {
-			told[a.Sum] = a.Confirmation
-		}
+		told[a.Sum] = a.Confirmation
 		lease.Partial = lease.Partial || !a.Voting
 		lease.LossSerial = max(lease.LossSerial, a.LossSerial)
 		for _, peer := range a.Stores {

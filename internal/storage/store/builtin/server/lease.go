@@ -37,21 +37,6 @@ func (s *server) confirm(_ context.Context, known uint64) (builtin.Confirmation,
 	return reply, s.stopped()
 }
 
-// evenIfEmpty lets a store that is in no incarnation confirm that it knows nothing, as a store with an old disk confirms what little it knows.
-func (s *server) evenIfEmpty(guard http.Handler) http.Handler {
-	empty := http.NewServeMux()
-	route(empty, s, builtin.ConfirmCall, func(context.Context, uint64) (builtin.Confirmation, error) {
-		return builtin.Confirmation{Stores: s.peers.Stores(), Empty: true}, nil
-	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == builtin.ConfirmCall.Path && s.peers.Incarnation().Counter == 0 && !s.member.Disk.Exists() {
-			empty.ServeHTTP(w, r)
-		} else {
-			guard.ServeHTTP(w, r)
-		}
-	})
-}
-
 // followRoster tells the store's credentials of the nodes that are added and revoked, until ctx ends.
 func (s *server) followRoster(ctx context.Context, credentials *rpc.Credentials) {
 	var told *voter.Notes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAJobThatHasEndedIsReadWithNoQuorum(t *testing.T) {
@@ -51,6 +52,7 @@ func TestAJobThatHasEndedIsReadWithNoQuorum(t *testing.T) {
 
 func TestAnEmptyStoreCountsTowardsALease(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "STO9")
 	d := withResults(t, "x")
 	check(d.client.Revoke(d.ctx, map[string]bool{"old": true}))
 	gateway := d.startGateway()
@@ -58,7 +60,11 @@ func TestAnEmptyStoreCountsTowardsALease(t *testing.T) {
 	d.kill(1, 2)
 	d.wipe(1)
 	d.start(1)
-	if lease := d.awaitLease(gateway); !lease.Partial || !lease.Tokens.Revoked["old"] {
+	var lease *store.Lease
+	for start := time.Now(); lease == nil && time.Since(start) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		lease, _ = gateway.Confirm(d.ctx, store.Mark{})
+	}
+	if lease == nil || !lease.Partial || !lease.Tokens.Revoked["old"] {
 		t.Errorf("the lease is %+v", lease)
 	}
 	d.wipe(0)

@@ -100,7 +100,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, copies.ListedCall, s.syncer.Listed)
 	route(mux, s, copies.SurvivorsCall, s.syncer.Survivors)
 	mux.HandleFunc("POST "+member.RaftPath, s.member.ServeRaft) // which compares incarnations by itself
-	mux.Handle("/", s.evenIfEmpty(incarnation.Guard(guarded, s.peers.Standing, s.peers.Confirm)))
+	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing, s.peers.Confirm))
 	return mux
 }
 
