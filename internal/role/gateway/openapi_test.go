@@ -115,6 +115,7 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	h.finishRequests(card, nil, h.lines("night", 1))
 	g.call(alice, "PUT /v1/requests/lost", claim("1, 2")).is(202)
 	h.finish(card, nil, "lost")
+	g.await(alice, "GET /v1/requests", 200) // so that the archive has taken the segment in before its file goes
 	(&modelLog{harness: h}).giveUp(&modelSegment{number: 3})
 	version := card.Commitment().String()
 	fill := strings.NewReplacer("{id}", "a", "{job}", "night", "{name}", "fraud", "{commitment}", version, "{version}", version,
