@@ -187,7 +187,9 @@ func convictALiar(r *rig) {
 	r.startProver("prover-3", "")
 	r.results(accepted)
 	// A dispute settles a batch's first false slice. So the next is found only beside an honest prover's proof of the first.
-	r.eventually("its other slice is found", func() bool { return r.log.count("prover cheated", "slice 1 of", "other activations") > 0 })
+	if r.models["fraud"].manifest.Card().Slices > 1 {
+		r.eventually("its other slice is found", func() bool { return r.log.count("prover cheated", "slice 1 of", "other activations") > 0 })
+	}
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
 		r.Error("an honest prover was blamed")
 	}
