@@ -57,8 +57,10 @@ A new test read each group of fixes, and tried it on the real system for about h
 | Fitted models | FXF1 to FXF11 | 6, one of them a wrong score | FXF11, and needless marks in FXF3 and FXF10 |
 | Modules and transformers | FXM1 to FXM3 | 1 | A part of FXM3 |
 | PostgreSQL and S3 | FXE1 and FXE2 | Both were gaps in the cure of R2 | |
+| The fixes of those finds in Go, and the small fixes | FXL1 | 1, by which a move revived a token | |
+| The fixes of those finds in Python | FXP1 and FXP2 | Both, and both were wrong scores | Needless marks on ties |
 
-**The fixes of these finds have had no new test of their own**, but for FXA1 to FXA3. Those of FXS2, FXB3 and FXG3 had a second reader. Nor have the small fixes of DES4, DES9, DES11, KNO20, KNO28, REC4 and WEB4 to WEB7.
+The last two had about twenty minutes, and only read FXS3, FXG1, DES4, DES9, REC4, FXF3 to FXF9, FXM1, FXM3 and FXT5. **The fixes of FXE1, FXE2, FXL1, FXP1, FXP2 and WEB4 to WEB7 have had no new test.** Every test of `prepare` found a wrong score, so the next will probably find more.
 
 The changed tests were judged as strict as before, with these exceptions.
 
@@ -66,6 +68,21 @@ The changed tests were judged as strict as before, with these exceptions.
 - `TestAnOnlyStoreThatIsKilledAcceptsBesideADamagedSegment` is unchanged, but no longer needs the early flush that it was for.
 - `TestAHostHasOneVote` reverses one case, for DC4.
 - The histories have new steps, so each seed draws others than before.
+
+### What the full tests found
+
+They ran beside the work above, at a load of 50 to 340 on 32 cores.
+
+| Failure | Cause | What was done |
+|---|---|---|
+| A revoked token worked | The fix of [STO9](bugs/STO9-an-empty-store-was-no-part-of-a-majority.md) | It was taken out |
+| A sealer of 64 MiB refused a model in shards | It made keys whole up to 512 MiB | That bound follows the heap |
+| A rolling restart waited for ever | By reading, the test decoded each status over the last, and kept a `refusing` that later ones left out | It decodes afresh |
+| A liar's second slice was never found | The model has one slice. The test had passed by another version's trial | Only the test of a cut model asks that |
+| Four routes never succeeded | The test removed a segment's file before the only store's archive had taken it in | It waits for that. The store's 503 after such a give-up is a lead |
+| A served scheduler lost its office | It was short of processor time, and gave way as it should | Nothing. The test needs a machine that is not starved |
+
+The scripts of the bugs that lost data, gave wrong answers or left holes ran again at d8c55a38, but for PRF6's. Of 83, 82 passed, and KNO4's bucket did not start.
 
 ### What the fixes cost
 
@@ -84,6 +101,7 @@ None of these was timed on a quiet machine. Stage 2 should time them first.
 
 ### What is not done
 
+- STO9's fix was taken out, since it let a revoked token work.
 - 200 new histories, `make check` and `make check-large` did not run, for want of cores. Nor did any benchmark, or any test on several machines.
 - [PRF6](bugs/PRF6-a-receipt-shows-another-tenants-length.md) has a fix that was taken out. It waits for KNO32's cure in admission.
 - KN2 and KN14 are narrowed, and their pages argue that the rest is impossible from inside. A fence in a shared bucket, and asking witnesses before serving, were weighed and not built.
