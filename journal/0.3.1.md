@@ -82,7 +82,7 @@ They ran beside the work above, at a load of 50 to 340 on 32 cores.
 | Four routes never succeeded | The test removed a segment's file before the only store's archive had taken it in | It waits for that. The store's 503 after such a give-up is a lead |
 | A served scheduler lost its office | It was short of processor time, and gave way as it should | Nothing. The test needs a machine that is not starved |
 
-The scripts of the bugs that lost data, gave wrong answers or left holes ran again at d8c55a38, but for PRF6's. Of 83, 82 passed, and KNO4's bucket did not start.
+The scripts of the bugs that lost data, gave wrong answers or left holes ran again at d8c55a38, but for PRF6's. All 83 passed, KNO4's on a second run, since its bucket had not started.
 
 ### What the fixes cost
 
