@@ -1,6 +1,6 @@
 # A value means the same by every way in
 
-Go reads files, and Python reads frames. Each had tests of its own, and independent testers found a dozen cases in which they differed, or were both wrong in a list and right in a flat column.
+Go reads files, and Python reads frames. Each had tests of its own, and independent tests found a dozen cases in which they differed, or were both wrong in a list and right in a flat column.
 
 **One file of cases.** [cases.json](../test/tables/testdata/cases.json) has a column for each type, nesting, null and spelling, with the requests that it must give. Go reads it as pandas, Arrow, Polars and DuckDB saved it.
 Python runs it on pandas in `make test`, and on the others in `make check-frames`. Its first run found two more faults: Go refused the decimal 12.000 for an integer, and Python crashed on a column of lists of strings.

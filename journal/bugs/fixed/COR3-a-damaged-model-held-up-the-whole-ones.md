@@ -8,6 +8,6 @@
 
 **Fix.** A damaged file is a loss at once. The scheduler tells the prover of it as of a missing one, so the prover gives up its place and tries later. A turn is still held through an outage of the bucket, in which no other file could be read either.
 
-**Test.** `TestADamagedFileIsNotWaitedFor` failed before the fix. Only the tester's script covers the scheduler's part.
+**Test.** `TestADamagedFileIsNotWaitedFor` failed before the fix. Only the finder's script covers the scheduler's part.
 
 **Cost.** None.

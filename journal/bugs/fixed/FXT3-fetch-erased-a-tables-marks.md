@@ -8,6 +8,6 @@
 
 **Fix.** A run that can't tell keeps the marks of the results and the table that it replaces.
 
-**Test.** `TestOneTableIsOneClaimByEveryWayIn`. Only the tester's script was seen to fail before the fix.
+**Test.** `TestOneTableIsOneClaimByEveryWayIn`. Only the finder's script was seen to fail before the fix.
 
 **Cost.** Eight bytes of memory for each marked row. A `false` still becomes unknown.

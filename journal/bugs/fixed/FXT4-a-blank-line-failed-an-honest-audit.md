@@ -8,6 +8,6 @@
 
 **Fix.** The audit goes by lines unless some result has an ID that `submit` may have numbered. Changing `prove` would have renamed its receipts.
 
-**Test.** `TestOneTableIsOneClaimByEveryWayIn`. Only the tester's script was seen to fail before the fix.
+**Test.** `TestOneTableIsOneClaimByEveryWayIn`. Only the finder's script was seen to fail before the fix.
 
 **Cost.** Such receipts of `prove` must be audited apart from those of `submit`.
