@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/alecthomas/kong"
 
@@ -80,7 +81,8 @@ func (c *restoreCmd) restore(ctx context.Context, con *console) error {
 	}
 	r := &restoration{restoreCmd: c, con: con}
 	var err error
-	if r.operator, err = loadAdmin(c.Dir); err != nil && c.ForHosts { // a store's host need not have the operator's folder
+	r.operator, err = loadAdmin(c.Dir)
+	if _, isAbsent := errors.AsType[*fs.PathError](err); err != nil && (c.ForHosts || !isAbsent) { // a store's host need not have the operator's folder
 		return err
 	}
 	if !c.ForHosts && (r.operator == nil || r.operator.External == nil) {

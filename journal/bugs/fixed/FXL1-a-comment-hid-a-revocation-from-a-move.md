@@ -8,6 +8,7 @@
 **Cause.** Every reader of the file refused the field, and many take any error for a folder that is on another host. So they passed over those nodes' revocations and erasures.
 
 **Fix.** Only a process that runs by the file refuses the field: a node, `up`, and a command that reads the `admin` of its `--dir` through `loadAdmin`.
+A second reader found that `restore` took that refusal for an absent folder too. It now does without the folder only if the file can't be opened, as `restore_operator.txtar` shows.
 
 **Test.** The last step of `TestANewClusterInheritsWhatAnyStoreHasTakenAway`. It and the finder's script failed before the fix.
 

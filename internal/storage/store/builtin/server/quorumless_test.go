@@ -67,7 +67,17 @@ func TestAnEmptyStoreCountsTowardsALease(t *testing.T) {
 	if lease == nil || !lease.Partial || !lease.Tokens.Revoked["old"] {
 		t.Errorf("the lease is %+v", lease)
 	}
-	d.wipe(0)
-	d.start(0)
+}
+
+func TestAMajorityOfEmptyStoresGrantsNoLease(t *testing.T) {
+	t.Parallel()
+	d := withResults(t, "x")
+	gateway := d.startGateway()
+	d.awaitLease(gateway)
+	d.kill(0, 1, 2)
+	for store := range 2 {
+		d.wipe(store)
+		d.start(store)
+	}
 	d.expectNoLease(gateway)
 }
