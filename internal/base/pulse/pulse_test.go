@@ -39,6 +39,7 @@ func until(limit time.Duration, holds func() bool) time.Duration {
 	began := time.Now()
 	for time.Since(began) < limit && !holds() {
 		time.Sleep(10 * time.Millisecond)
+		synctest.Wait() // for the beats and answers of the same instant, which would otherwise come before or after by chance
 	}
 	return time.Since(began)
 }
