@@ -41,6 +41,8 @@ func QueueOf(model [32]byte, length int) [32]byte {
 type Permit interface {
 	// Expires is the served time at which the requests are to fail.
 	Expires() time.Duration
+	// Lane is the lane in which the requests were admitted.
+	Lane() Lane
 	// Settle says how many of them were recorded, or may have been, and gives back the room of the rest.
 	// Only the first call counts, so one for all of them may be deferred.
 	Settle(recorded int)

@@ -72,6 +72,7 @@ type fakePermit struct {
 }
 
 func (*fakePermit) Expires() time.Duration { return time.Hour }
+func (*fakePermit) Lane() service.Lane     { return service.Ordinary }
 
 func (t *fakePermit) Settle(recorded int) {
 	t.once.Do(func() {

@@ -107,6 +107,8 @@ type Request struct {
 	// Due is when it should have its result, by the clock of Accepted. Release 0.1.0 stored neither that nor a class.
 	Class service.Class `cbor:",omitempty"`
 	Due   time.Time     `cbor:",omitzero"`
+	// Lane is what admission decided. A job's lines are always ordinary.
+	Lane service.Lane `cbor:",omitempty"`
 	// Length is a lone request's class of length, or 0 for its version's longest or only one. A scheduler queues by it before it has the card.
 	Length int `cbor:",omitempty"`
 	// Line is its number in its job, from 1, or 0 for a lone request. A line's ID is the job's name, a slash and its own.

@@ -257,10 +257,11 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 		return err
 	}
 	defer room.Settle(len(all))
+	ctx = service.WithLane(ctx, room.Lane())
 
 	for i := range requests {
 		r := &requests[i]
-		r.Class, r.Accepted, r.Due, r.Expires = class, now, now.Add(ask.Within), room.Expires()
+		r.Class, r.Lane, r.Accepted, r.Due, r.Expires = class, room.Lane(), now, now.Add(ask.Within), room.Expires()
 	}
 	statuses := make([]store.Status, 1)
 	if len(all) == 1 {

@@ -112,6 +112,8 @@ type Permit struct {
 	// Expires is the served time at which the requests are to fail. It assumes that all the time since the scheduler last heard
 	// the stores has been served, so no request fails early.
 	Expires time.Duration
+	// Lane is the lane in which the requests were admitted.
+	Lane service.Lane
 
 	controller *Controller
 	tenant     string
@@ -263,6 +265,9 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	p := &Permit{
 		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Queue(),
 		count: ask.Count, work: price * float64(ask.Count), light: light,
+	}
+	if inLine {
+		p.Lane = service.InLine
 	}
 	c.permits = append(c.permits, p)
 	c.count(p)

@@ -78,6 +78,7 @@ func (c *Client) Status() Status {
 type permit struct{ permit *admission.Permit }
 
 func (p permit) Expires() time.Duration { return p.permit.Expires }
+func (p permit) Lane() service.Lane     { return p.permit.Lane }
 func (p permit) Settle(recorded int)    { p.permit.Settle(time.Now(), recorded) }
 
 // Admit returns a permit if the requests could be finished in time. Otherwise the answer is
@@ -125,6 +126,7 @@ type jobPermit struct {
 }
 
 func (p jobPermit) Expires() time.Duration { return p.expires }
+func (jobPermit) Lane() service.Lane       { return service.Ordinary }
 
 // Settle gives back the room of a job that was not recorded. If that call fails, the room soon lapses.
 func (p jobPermit) Settle(recorded int) {
