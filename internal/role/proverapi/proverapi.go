@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -109,6 +110,8 @@ type Order struct {
 	Stack bool
 	// Members are a stack's batches, in order.
 	Members []string `cbor:",omitempty"`
+	// Lane is the lane of the task's batch, or of all the members of a stack.
+	Lane service.Lane `cbor:",omitempty"`
 	// Yields says to pause it while others need the cores. That ends when its batch is nearly due.
 	Yields bool
 	// Input, unless it is nil, spares the prover its InputCall. It is sent once.

@@ -86,6 +86,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume, Stack: a.Kind == shape.Stack, Yields: orders.Yielding[a.ID],
 			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}, Members: members, MaxGap: a.MaxGap, Narrow: a.Narrow,
+			Lane: a.Batch.Lane,
 		})
 	}
 	// Replicas' polls share one small budget of memory, which a stranger could hold by not reading its inputs.

@@ -2,7 +2,7 @@
 // attempts that they name, and the outbox in which they wait.
 //
 // It promises that a batch or an attempt never changes, so the driver may read one without the planner's lock.
-// It may import shape, queue, capacity, dispute and duty.
+// It may import shape, queue, capacity, dispute, duty and service.
 package command
 
 import (

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
@@ -22,6 +23,8 @@ type Batch struct {
 	Members  []queue.Key
 	Requests int
 	Chunks   []shape.Chunk
+	// Lane is the lane of all its members. A trial's lane is Ordinary.
+	Lane service.Lane
 	// Whole says that it has one chunk, whose prover should keep the slices' witnesses.
 	Whole bool
 	// Contents is the driver's, which sets it as soon as it hears of the batch. A stack may need it after the batch has ended.
@@ -101,6 +104,8 @@ type Stack struct {
 	// Batches are those of its members that are still wanted, and Due is the first of their places in the order of proving.
 	Batches []Proved
 	Due     time.Time
+	// Lane is the lane of all its batches.
+	Lane service.Lane
 	// Its members have Taken so many of its Units.
 	Units, Taken int
 }

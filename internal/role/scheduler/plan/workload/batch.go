@@ -175,6 +175,10 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	if members != nil {
 		keys, requests, oldest = members.Keys, len(members.Keys), members.Oldest
 	}
+	lane := service.Ordinary
+	if members != nil && members.InLine() {
+		lane = service.InLine
+	}
 	chunks, whole := v.Shape.Chunks(requests, c.Rows), !keepUntil.IsZero()
 	if whole {
 		chunks = []shape.Chunk{{Hi: chunks[len(chunks)-1].Hi}}
@@ -182,7 +186,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	b := &Batch{
 		Batch: &command.Batch{
 			ID: id, Model: v.Commitment, Rows: c.Rows, Slices: c.Cut.Slices, Cut: c.Cut.Number,
-			Members: keys, Requests: requests, Chunks: chunks, Whole: whole,
+			Members: keys, Requests: requests, Chunks: chunks, Lane: lane, Whole: whole,
 		},
 		Version: v, Class: c, Oldest: oldest, members: members, closed: w.clock.Now, keepUntil: keepUntil, fraction: 1,
 	}

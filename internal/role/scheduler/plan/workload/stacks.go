@@ -74,7 +74,7 @@ type Stack struct {
 // Finish stops all work on the members of a stack that has verified, and has the driver seal and store it.
 // It returns their batches, but for those that have ended meanwhile.
 func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []byte) []*Batch {
-	stack, units := command.Stack{Proof: proof}, 0
+	stack, units := command.Stack{Proof: proof, Lane: members[0].Batch.Lane}, 0
 	s := &Stack{Stack: &stack}
 	for place, m := range members {
 		units += m.Units
