@@ -86,3 +86,29 @@ func Takes(memory int64, narrow bool) float64 {
 	}
 	return 1
 }
+
+// A Use is what one of a prover's ordinary tasks asks of its cores. In-line tasks pause nothing: they take cores from all the others.
+type Use struct {
+	// Takes is the task's part of the width, by the function Takes.
+	Takes float64
+	// Yields says that the task has time.
+	Yields bool
+}
+
+// Paused reports whether one of a prover's ordinary tasks, which are listed oldest first, is paused. Beside any task that does not
+// yield, those that do yield compute only in the width that is left, the oldest first. The prover obeys this rule, and the planner times tasks by it.
+func Paused(tasks []Use, task, width int) bool {
+	urgent, older := 0.0, 0.0
+	for i, other := range tasks {
+		if !other.Yields {
+			urgent += other.Takes
+		} else if i < task {
+			older++
+		}
+	}
+	return tasks[task].Yields && urgent > 0 && urgent+older >= float64(width)
+}
+
+// InLineMemory is what a prover's in-line tasks may use together beyond the Memory of its Offer. The predictions of the other tasks'
+// memory are too high by more than that.
+func InLineMemory(memory int64) int64 { return memory / 8 }

@@ -82,26 +82,23 @@ func (j *Job) SetYields(now time.Time, yields bool) {
 }
 
 // unpaused lists the jobs that have a share of the cores. One that is late is taken to pause no other.
-func (p *Prover) unpaused() []*Job {
-	urgent, yielding := 0.0, 0
+func (p *Prover) unpaused() (jobs []*Job) {
+	var uses []duty.Use
 	for _, j := range p.jobs {
-		if j.Yields {
-			yielding++
-		} else if !j.Late {
-			urgent += duty.Takes(j.Memory, j.Narrow)
+		if !j.Late {
+			uses = append(uses, duty.Use{Takes: duty.Takes(j.Memory, j.Narrow), Yields: j.Yields})
 		}
 	}
-	if urgent == 0 || yielding == 0 {
-		return p.jobs
-	}
-	room := float64(duty.Width(p.slots)) - urgent
-	return slices.DeleteFunc(slices.Clone(p.jobs), func(j *Job) bool {
-		if !j.Yields || j.Late {
-			return false
+	next := 0
+	for _, j := range p.jobs {
+		if j.Late || !duty.Paused(uses, next, duty.Width(p.slots)) {
+			jobs = append(jobs, j)
 		}
-		room--
-		return room <= -1
-	})
+		if !j.Late {
+			next++
+		}
+	}
+	return jobs
 }
 
 // Jobs lists a prover's jobs, oldest first. The caller must not change or keep the list.
