@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/starvation"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -61,7 +62,7 @@ type Candidate struct {
 	serving    atomic.Pointer[term]
 	notice     notice
 	callers    callers
-	starvation starvation
+	starvation starvation.Meter
 	outdone    atomic.Bool // in the number of provers that it hears
 	// vacated gets a signal when another scheduler says that it has.
 	vacated chan struct{}
@@ -154,7 +155,7 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 		t.finishing.Wait()
 	})
 	why := t.run()
-	c.starvation.endTerm(time.Now())
+	c.starvation.GaveWay(time.Now())
 	c.Log.Info("no longer the scheduler", "term", leader.Term.Number, "why", why)
 	return why
 }

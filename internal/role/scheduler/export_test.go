@@ -76,11 +76,7 @@ func (c *Candidate) FillReplicasBudgets() (release func()) {
 func (c *Candidate) Decide(d body.Draft) { c.serving.Load().recorder.decide(d) }
 
 // Starve leaves the scheduler as if it had had hardly any processor time.
-func (c *Candidate) Starve() {
-	for range 20 {
-		c.starvation.wake(time.Now().Add(time.Hour), time.Second)
-	}
-}
+func (c *Candidate) Starve() { c.starvation.Prolong(time.Now().Add(time.Hour)) }
 
 // Term is the term that the scheduler shows to provers, or 0.
 func (c *Candidate) Term() int64 {

@@ -63,7 +63,7 @@ func (c *Candidate) watchLink(ctx context.Context) {
 	for was := false; process.Sleep(ctx, time.Second); {
 		full := l.full(time.Now())
 		if full {
-			c.starvation.prolong(time.Now())
+			c.starvation.Prolong(time.Now())
 		}
 		if full && !was {
 			c.Log.Warn("this scheduler's network link is full")

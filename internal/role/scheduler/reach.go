@@ -45,7 +45,7 @@ func (c *Candidate) reach() int {
 	}
 	gateways, provers := c.callers.count()
 	working := provers > 0 && len(c.seals.Live()) > 0
-	if t != nil && (c.starvation.starved(time.Now()) || working && t.halted.Load() && c.outdone.Load()) {
+	if t != nil && (c.starvation.Starved(time.Now()) || working && t.halted.Load() && c.outdone.Load()) {
 		gateways--
 	}
 	reach := 2 * (1 + gateways)

@@ -1,4 +1,4 @@
-package scheduler
+package starvation
 
 import (
 	"slices"
@@ -15,18 +15,19 @@ func TestOnlyALastingLackOfTimeIsStarvation(t *testing.T) {
 		"a busy machine":      {ticks(1000, 50*time.Millisecond), false},
 		"two long pauses":     {ticks(2, time.Hour), false},
 		"a small quota":       {ticks(200, 100*time.Millisecond), true},
+		"a sixth, for 4 s":    {ticks(26, 150*time.Millisecond), true},
 		"well for one minute": {append(ticks(10, time.Second), ticks(2400, 25*time.Millisecond)...), false},
 	} {
-		var s starvation
+		var s Meter
 		now := time.Now()
 		for _, gap := range c.gaps {
 			now = now.Add(gap)
 			s.wake(now, gap)
 		}
-		if s.starved(now) != c.starved {
+		if s.Starved(now) != c.starved {
 			t.Errorf("%s: starved is %t", name, !c.starved)
 		}
-		if s.endTerm(now); s.starved(now) {
+		if s.GaveWay(now); s.Starved(now) {
 			t.Errorf("%s: it would give way again at once", name)
 		}
 	}
