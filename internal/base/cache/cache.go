@@ -54,6 +54,11 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context)
 	return c.GetIn(ctx, c.lane, key, load)
 }
 
+// GetAtOnce is Get for a load that waits for no other. The load must itself bound what it takes, as by its bytes.
+func (c *Cache[K, V]) GetAtOnce(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
+	return c.GetIn(ctx, nil, key, load)
+}
+
 // GetIn is Get for a load that is to wait in another lane than the cache's own. It shares any load of the key that has begun.
 func (c *Cache[K, V]) GetIn(ctx context.Context, lane Lane, key K, load func(context.Context) (V, int, error)) (value V, err error) {
 	c.mu.Lock()
@@ -115,6 +120,9 @@ func (c *Cache[K, V]) fill(e *entry[K, V], lane Lane, load func(context.Context)
 		ctx, cancel = context.WithTimeout(ctx, c.loadTime)
 	}
 	defer cancel()
+	if lane == nil {
+		lane = make(Lane, 1)
+	}
 	select {
 	case lane <- struct{}{}:
 		e.value, e.size, e.err = load(ctx)

@@ -72,3 +72,19 @@ func TestALoadDoesNotOutlastAClearing(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyGetWaitsForOtherLoads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, release := New[int, int](20, 0), make(chan struct{})
+		defer close(release)
+		var begun atomic.Int32
+		load := func(context.Context) (int, int, error) { begun.Add(1); <-release; return 1, 1, nil }
+		for key := range 10 {
+			go c.Get(t.Context(), key, load)
+			go c.GetAtOnce(t.Context(), 10+key, load)
+		}
+		if synctest.Wait(); begun.Load() != maxLoads+10 {
+			t.Errorf("%d loads have begun", begun.Load())
+		}
+	})
+}
