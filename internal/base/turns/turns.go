@@ -1,7 +1,7 @@
-// Package turns shares a node's cores among its callers.
+// Package turns shares a node's cores among its callers, and any resource between the lanes.
 //
 // It promises that a flood leaves the node's own work about half of the cores, and each other caller
-// its share of the rest. It imports nothing of the project.
+// its share of the rest. It imports only package service.
 package turns
 
 import (
