@@ -80,8 +80,8 @@ func (c *Credentials) learn(p cluster.Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stores = cluster.WithStore(c.stores, p)
-	if t := c.transports[p.Name]; t != nil {
-		t.CloseIdleConnections()
-		delete(c.transports, p.Name)
+	if l := c.links[p.Name]; l != nil {
+		l.closeIdle()
+		delete(c.links, p.Name)
 	}
 }

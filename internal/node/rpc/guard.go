@@ -30,8 +30,10 @@ func (c *Credentials) WallClock() time.Time { return c.config.WallClock().Round(
 // and logs the operator's calls.
 func (c *Credentials) guard(h http.Handler) http.Handler {
 	strangers, common := c.strangersHandler(), http.NewServeMux()
-	PingCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	probeCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	nothing := func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil }
+	PingCall.Handle(common, nothing)
+	probeCall.Handle(common, nothing)
+	warmCall.Handle(common, nothing)
 	ClockCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*time.Time, error) { return new(c.WallClock()), nil })
 	DescribeCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*Description, error) {
 		return &Description{c.config.Zone, release.Current}, nil
@@ -70,7 +72,7 @@ func (c *Credentials) guard(h http.Handler) http.Handler {
 		} else if err := c.checkRelease(from.Name, r.Header); err != nil {
 			Refuse(w, err)
 		} else {
-			h.ServeHTTP(w, r)
+			h.ServeHTTP(w, withCallersLane(r))
 		}
 	})
 }

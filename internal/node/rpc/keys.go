@@ -190,10 +190,10 @@ func (c *Credentials) use(keys *pki.Keys) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keys.Store(keys)
-	for _, t := range c.transports {
-		t.CloseIdleConnections()
+	for _, l := range c.links {
+		l.closeIdle()
 	}
-	clear(c.transports)
+	clear(c.links)
 	for _, l := range c.listeners {
 		l.closeUntrusted(keys.Trusted)
 	}

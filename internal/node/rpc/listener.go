@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxProverConns   = 8   // from each, which needs one
+	maxProverConns   = 8   // from each, which needs one for each lane
 	maxProverStreams = 128 // on each connection to a node that provers call
 	maxMetricsConns  = 32
 	// maxStrangerBytes bounds what is read from a caller that has shown no certificate. A handshake takes 5 KiB, and

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	xhttp2 "golang.org/x/net/http2"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/deploy"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
@@ -64,7 +65,8 @@ func TestNobodyCanUseUpANodesFiles(t *testing.T) {
 		from.Store(rpc.Caller(r).Name, r.RemoteAddr)
 	}))
 	call := func(c *rpc.Credentials, name string) any {
-		must(c.Client(server.Self()).Get("https://" + server.Addr)).Body.Close()
+		// A call of the in-line lane opens one connection, and no other in the background.
+		must(rpc.Post(service.WithLane(t.Context(), service.InLine), c, server.Self(), "/", nil)).Close()
 		addr, _ := from.Load(name)
 		return addr
 	}

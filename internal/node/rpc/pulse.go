@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 )
 
@@ -21,8 +22,9 @@ func (c *Credentials) Pulse(peer cluster.Peer) *pulse.Pulse {
 	return c.pulses.Of(peer)
 }
 
+// probe takes the in-line lane, or a peer that is being sent much would seem slow to answer.
 func (c *Credentials) probe(ctx context.Context, peer cluster.Peer) error {
-	_, err := probeCall.Call(ctx, c, peer, &struct{}{})
+	_, err := probeCall.Call(service.WithLane(ctx, service.InLine), c, peer, &struct{}{})
 	return err
 }
 

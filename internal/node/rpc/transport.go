@@ -28,7 +28,7 @@ import (
 func Caller(r *http.Request) pki.Identity { return pki.IdentityOf(r.TLS) }
 
 // Credentials let a node call its peers and be called by them. They keep one
-// HTTP/2 connection to each peer, and are safe for concurrent use.
+// HTTP/2 connection to each peer for each lane, and are safe for concurrent use.
 type Credentials struct {
 	// Turns shares the node's cores among the strangers at its own port, and the callers at any other that it has.
 	Turns turns.Queue
@@ -59,17 +59,17 @@ type Credentials struct {
 
 	pulses pulse.Watcher[cluster.Peer]
 
-	mu         sync.Mutex
-	stores     []cluster.Peer             // replaced, never changed in place
-	callers    sync.Map                   // of the *http.Request that stores are making
-	dialed     sync.Map                   // of *dialed
-	transports map[string]*http.Transport // by the peer's name
-	listeners  []*listener
+	mu        sync.Mutex
+	stores    []cluster.Peer   // replaced, never changed in place
+	callers   sync.Map         // of the *http.Request that stores are making
+	dialed    sync.Map         // of *dialed
+	links     map[string]*link // by the peer's name
+	listeners []*listener
 }
 
 // LoadCredentials loads a node's keys. A replica must then Enrol.
 func LoadCredentials(config *cluster.Config) (*Credentials, error) {
-	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, transports: map[string]*http.Transport{}}
+	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, links: map[string]*link{}}
 	c.crowded.Interval, c.settledPause = time.Minute, 30*time.Second
 	c.mismatched.Interval = 10 * time.Second
 	c.roster.Store(new(config.Roster()))
@@ -193,19 +193,11 @@ func clientTLS(keys *pki.Keys, to cluster.Peer) *tls.Config {
 func (c *Credentials) Client(to cluster.Peer) *http.Client {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := c.transports[to.Name]
-	if t == nil {
-		t = &http.Transport{
-			DialTLSContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return c.dial(ctx, to, addr) },
-			IdleConnTimeout:    100 * time.Second,
-			ForceAttemptHTTP2:  true,
-			DisableCompression: true,
-			HTTP2:              http2(c.config.Role == cluster.Prover && !slices.ContainsFunc(c.Schedulers(), func(s cluster.Peer) bool { return s.Name == to.Name })),
-		}
-		c.transports[to.Name] = t
+	if c.links[to.Name] == nil {
+		c.links[to.Name] = c.newLink(to)
 	}
 	return &http.Client{
-		Transport:     released{t, c, to.Name},
+		Transport:     released{c.links[to.Name], c, to.Name},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
@@ -217,7 +209,7 @@ func (c *Credentials) Close() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, t := range c.transports {
-		t.CloseIdleConnections()
+	for _, l := range c.links {
+		l.closeIdle()
 	}
 }

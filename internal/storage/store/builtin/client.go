@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -221,7 +222,7 @@ func final(err error) bool {
 }
 
 func (c *Client) Elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
-	record, err := value(ask(ctx, c, ElectCall, &request, quick))
+	record, err := value(ask(service.WithLane(ctx, service.InLine), c, ElectCall, &request, quick))
 	if elected := err == nil && request.Token != "" && record.Token == request.Token; elected {
 		c.inviteLeader(record.Term)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -25,7 +26,7 @@ var errReplaced = errors.New("a store has been replaced, and this node has yet t
 // Only a quorum can tell stores that have gone back from one that lags. So seen goes with the later calls that need one.
 func (c *Client) Confirm(ctx context.Context, seen store.Mark) (*store.Lease, error) {
 	c.fence.show(seen)
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(service.WithLane(ctx, service.InLine)) // no call is answered without a lease
 	defer cancel()
 	type answer struct {
 		*Confirmation
