@@ -213,6 +213,8 @@ type Error struct {
 
 	// byProxy says that the refusal is that of a proxy before one gateway, and so says nothing of the others.
 	byProxy bool
+	// byClient says that the client did not send the submission, since its own queues were full.
+	byClient bool
 	// These are an api.Problem's.
 	expiredUntil time.Time
 	expiredLines int
@@ -230,6 +232,9 @@ func (e *Error) Error() string {
 
 // ByProxy reports whether the refusal is not a gateway's, but that of a proxy before it. It then says nothing of the request.
 func (e *Error) ByProxy() bool { return e.byProxy }
+
+// ByClient reports whether the refusal is not a gateway's, but the client's own, because it is behind with its earlier work.
+func (e *Error) ByClient() bool { return e.byClient }
 
 // Is reports whether target is an *Error with the same status.
 func (e *Error) Is(target error) bool {

@@ -42,7 +42,7 @@ func TestAGatewayThatIsBehindIsSentNoMore(t *testing.T) {
 		go func() { _, err := c.TrySubmit(t.Context(), proved().requests[0]); errs <- err }()
 	}
 	for range extra {
-		if err := <-errs; !errors.Is(err, client.ErrTryLater) || errors.Is(err, client.ErrBusy) {
+		if err := <-errs; !errors.Is(err, client.ErrTryLater) || errors.Is(err, client.ErrBusy) || !err.(*client.Error).ByClient() {
 			t.Fatalf("one too many got %v", err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -177,6 +178,8 @@ func (c *Client) weighFailure(ctx context.Context, s Submission, failure error, 
 // verify completes a receipt with its seal, and checks it. Meanwhile it finds the receipt in the log, which can take as
 // long. It returns no refusal but that of the token.
 func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest, included *logproof.Proved) (*Result, error) {
+	span := trace.SpanFromContext(ctx)
+	span.AddEvent("answered")
 	own, err := s.version.own(head)
 	if err != nil {
 		return nil, err
@@ -194,9 +197,10 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 	if err != nil {
 		return nil, expiredOrDenied(s.Time, err)
 	}
+	span.AddEvent("downloaded")
 	expect := receipt.Expect{Model: s.Model, ID: s.ID, InputCommitment: &s.InputCommitment}
 	r, err := c.verifyParts(receipt.Parts{Start: s.version.start, Own: own, Seal: seal}, expect, s.Saturated)
-	if err != nil || c.log == nil {
+	if span.AddEvent("verified"); err != nil || c.log == nil {
 		return r, err
 	}
 	if err := logged.Wait(); err != nil {

@@ -26,11 +26,13 @@ type Step struct {
 	Slowest float64 `json:"slowest_seconds"`
 }
 
-// steps are those between "send", which ends when the stores take the request in, and "answer", in which a gateway and
-// then the client fetch and verify the result. Each ends with the named span.
+// steps come after "unsent", which is spent in the client's own queues, and "send", which ends when the stores take the request in.
+// Each ends with the named span, or with the client's event of that name. "answer" runs from the stores' commit until the client has
+// the result. The client then downloads the seal, verifies it, and in a last step, "log", waits for what is missing of the log's proofs.
 var steps = []struct{ name, span string }{
 	{"record", "record"}, {"batch", "queue"}, {"forward", "forward"}, {"slices", "slices"}, {"joins", "joins"},
 	{"await-stack", "await-stack"}, {"stack", "prove"}, {"seal", "seal"}, {"store", "store"},
+	{"answer", "answered"}, {"download", "downloaded"}, {"verify", "verified"},
 }
 
 // account returns nil if none of the requests has its spans. The run began at start.
@@ -64,6 +66,7 @@ func (c *Collector) account(start time.Time, records []record) *Account {
 	add := func(name string, end func(*record) time.Time) {
 		a.Steps = append(a.Steps, Step{name, mean(middle, end), mean(slowest, end)})
 	}
+	add("unsent", func(r *record) time.Time { return latest(start, c.spans[r.trace]["sent"].end) })
 	add("send", func(r *record) time.Time { return c.spans[r.trace]["queue"].start })
 	var names []string
 	for _, step := range steps {
@@ -73,7 +76,7 @@ func (c *Collector) account(start time.Time, records []record) *Account {
 			names = nil
 		}
 	}
-	add("answer", func(r *record) time.Time { return start.Add(r.arrival + r.latency) })
+	add(strings.Join(append(names, "log"), "+"), func(r *record) time.Time { return start.Add(r.arrival + r.latency) })
 	return a
 }
 

@@ -56,12 +56,11 @@ func (w way) allowed(deadline time.Duration) time.Duration {
 func (c *call) sendAlone(ctx context.Context, class string) error {
 	request := c.fresh(c.id)
 	request.ServiceClass = class
-	submitting := ctx
 	if rec := &c.records[0]; c.Collector != nil && rec.way == live && mathrand.IntN(c.traceEvery) == 0 {
-		submitting, rec.trace = c.Collector.follow(ctx)
+		ctx, rec.trace = c.Collector.follow(ctx)
 	}
 	c.reach(submitted)
-	submission, err := c.tenant.TrySubmit(submitting, request)
+	submission, err := c.tenant.TrySubmit(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"go.opentelemetry.io/otel/trace/noop"
 	otlp "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 )
@@ -73,7 +74,7 @@ func (c *Collector) receive(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// follow returns a context whose submission the nodes will trace.
+// follow returns a context whose request the client and the nodes will trace.
 func (c *Collector) follow(ctx context.Context) (context.Context, trace.TraceID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -82,5 +83,21 @@ func (c *Collector) follow(ctx context.Context) (context.Context, trace.TraceID)
 	binary.BigEndian.PutUint64(id[8:], uint64(len(c.spans)))
 	c.spans[id] = map[string]interval{}
 	caller := trace.NewSpanContext(trace.SpanContextConfig{TraceID: id, SpanID: trace.SpanID{1}, TraceFlags: trace.FlagsSampled})
-	return trace.ContextWithSpanContext(ctx, caller), id
+	return trace.ContextWithSpan(ctx, callerSpan{collector: c, context: caller}), id
+}
+
+// A callerSpan keeps each event that the client adds to it, as a span of that name which ends then.
+type callerSpan struct {
+	noop.Span
+	collector *Collector
+	context   trace.SpanContext
+}
+
+func (s callerSpan) SpanContext() trace.SpanContext { return s.context }
+
+func (s callerSpan) AddEvent(name string, _ ...trace.EventOption) {
+	now := time.Now()
+	s.collector.mu.Lock()
+	defer s.collector.mu.Unlock()
+	s.collector.spans[s.context.TraceID()][name] = interval{end: now}
 }

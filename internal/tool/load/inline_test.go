@@ -40,11 +40,13 @@ func TestAnAccountAddsUpAndJoinsTheStepsThatNodesDoNotTellApart(t *testing.T) {
 		}
 		at := func(seconds int) time.Time { return start.Add(r.arrival + time.Duration(seconds)*time.Second) }
 		_, r.trace = c.follow(t.Context())
-		c.spans[r.trace] = map[string]interval{"queue": {at(1), at(3)}, "prove": {at(3), at(7 + stall)}, "seal": {end: at(15 + stall)}, "store": {end: at(31 + stall)}}
-		r.latency = time.Duration(63+stall) * time.Second
+		c.spans[r.trace] = map[string]interval{"queue": {at(1), at(3)}, "prove": {at(3), at(7 + stall)}, "seal": {end: at(15 + stall)}, "store": {end: at(31 + stall)},
+			"sent": {end: at(1).Add(-time.Second / 4)}, "answered": {end: at(63 + stall)}, "downloaded": {end: at(66 + stall)}, "verified": {end: at(71 + stall)}}
+		r.latency = time.Duration(78+stall) * time.Second
 		records = append(records, r)
 	}
-	want := []Step{{"send", 1, 1}, {"record+batch", 2, 2}, {"forward+slices+joins+await-stack+stack", 4, 68}, {"seal", 8, 8}, {"store", 16, 16}, {"answer", 32, 32}}
+	want := []Step{{"unsent", 0.75, 0.75}, {"send", 0.25, 0.25}, {"record+batch", 2, 2}, {"forward+slices+joins+await-stack+stack", 4, 68}, {"seal", 8, 8}, {"store", 16, 16},
+		{"answer", 32, 32}, {"download", 3, 3}, {"verify", 5, 5}, {"log", 7, 7}}
 	a := c.account(start, append(records, record{fate: refused}))
 	if a.Traced != 200 || !slices.EqualFunc(a.Steps, want, func(a, b Step) bool {
 		return a.Name == b.Name && math.Abs(a.Median-b.Median)+math.Abs(a.Slowest-b.Slowest) < 1e-6

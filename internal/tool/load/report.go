@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -85,6 +87,8 @@ type Tally struct {
 	Lost     int `json:"lost"`
 	Wrong    int `json:"wrong"`
 	Late     int `json:"late"`
+	// RefusedByClient is the part of Refused that the client did not send, since its own queues were full.
+	RefusedByClient int `json:"refused_by_client,omitempty"`
 	// Of the verified requests that vary in length, Positions sums their own lengths, and Proved those of their classes.
 	Positions int `json:"positions,omitempty"`
 	Proved    int `json:"proved_positions,omitempty"`
@@ -97,6 +101,13 @@ type Tally struct {
 
 func (t Tally) latencies() string {
 	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, p99.9 %.2f s, worst %.2f s", t.P50, t.P99, t.P999, t.Worst)
+}
+
+func (t Tally) refusals() string {
+	if t.RefusedByClient == 0 {
+		return fmt.Sprintf("%d refused", t.Refused)
+	}
+	return fmt.Sprintf("%d refused (%d by the client)", t.Refused, t.RefusedByClient)
 }
 
 func (t Tally) lengths() string {
@@ -113,6 +124,9 @@ func tally(records []record, deadline time.Duration) Tally {
 	onlyBulk := !slices.ContainsFunc(records, func(r record) bool { return r.way != bulk })
 	for _, r := range records {
 		if *counts[r.fate]++; r.fate == refused {
+			if refusal, ok := errors.AsType[*client.Error](r.err); ok && refusal.ByClient() {
+				t.RefusedByClient++
+			}
 			continue
 		}
 		if r.fate != verified {
@@ -184,13 +198,13 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	perResult := 1 / float64(max(r.Verified, 1))
-	line("requests", "%d offered in %.0f s: %d verified, %d refused, %d failed, %d lost, %d wrong",
-		r.Offered, r.OfferedSeconds, r.Verified, r.Refused, r.Failed, r.Lost, r.Wrong)
+	line("requests", "%d offered in %.0f s: %d verified, %s, %d failed, %d lost, %d wrong",
+		r.Offered, r.OfferedSeconds, r.Verified, r.refusals(), r.Failed, r.Lost, r.Wrong)
 	line("rate", "%.1f results/s; the last came at %.1f s%s", r.ResultsPerSecond, r.ElapsedSeconds, r.lengths())
 	line("latency", "%s; %d later than %.0f s", r.latencies(), r.Late, r.DeadlineSeconds)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		g := r.Groups[name]
-		line(name, "%d verified, %d refused; %s%s", g.Verified, g.Refused, g.latencies(), g.lengths())
+		line(name, "%d verified, %s; %s%s", g.Verified, g.refusals(), g.latencies(), g.lengths())
 	}
 	if w := r.WarmUp; w != nil {
 		line("warm-up", "%d verified, %d refused; %s; counted nowhere else", w.Verified, w.Refused, w.latencies())
