@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/scratch"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
@@ -146,7 +145,7 @@ func (n *node) compile(r *http.Request, card *receipt.Card, upload *scratch.File
 		err = model.ErrOtherModel
 	} else if err == nil && !query.Has(sealerapi.Stored) {
 		var own *proof.Manifest
-		if own, err = proof.Recompile(parallel.WithPause(r.Context(), n.giveWay), m, card, n.heapBytes); err == nil {
+		if own, err = proof.Recompile(givingWay(r.Context(), &n.seals), m, card, n.heapBytes); err == nil {
 			manifest = own.Bytes()
 		}
 	}
@@ -165,12 +164,4 @@ func (n *node) compile(r *http.Request, card *receipt.Card, upload *scratch.File
 		err = fmt.Errorf("%w: %v", sealerapi.ErrBadModel, err)
 	}
 	return m, manifest, err
-}
-
-// giveWay holds a step of compiling back while a seal is being made, since callers wait for those. A busy sealer still compiles, slowly.
-func (n *node) giveWay() {
-	const longest = 250 * time.Millisecond
-	for began := time.Now(); n.seals.Load() > 0 && time.Since(began) < longest; {
-		time.Sleep(5 * time.Millisecond)
-	}
 }

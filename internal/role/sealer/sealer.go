@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
@@ -31,7 +32,7 @@ import (
 // HeapBytes is the default limit of a sealer's heap. The seals' arenas lie outside it.
 const HeapBytes = 2 << 30
 
-// A seal keeps about two cores busy. maxSlots bounds the memory of those that are made at once.
+// A seal keeps about two cores busy. maxSlots bounds the memory of the seals that are made at once. The scheduler may add half as many for a lane that has few.
 const coresPerSlot, maxSlots = 2, 4
 
 type node struct {
@@ -44,9 +45,9 @@ type node struct {
 	// Each of these is held while a model is in memory.
 	refereeing, importing *semaphore.Weighted
 	// holding is held while an upload is.
-	holding      *semaphore.Weighted
-	calls, seals atomic.Int32 // in progress
-	spending     spending
+	holding                   *semaphore.Weighted
+	calls, seals, inLineSeals atomic.Int32 // in progress
+	spending                  spending
 	// heard is when a scheduler last took an offer, in Unix nanoseconds.
 	heard atomic.Int64
 }
@@ -87,11 +88,7 @@ func warm(ctx context.Context) {
 
 func (n *node) handler() http.Handler {
 	mux := http.NewServeMux()
-	sealerapi.SealCall.Handle(mux, func(ctx context.Context, _ pki.Identity, task *proof.SealTask) (*proof.Sealed, error) {
-		n.seals.Add(1)
-		defer n.seals.Add(-1)
-		return task.Seal(ctx)
-	})
+	sealerapi.SealCall.Handle(mux, n.seal)
 	sealerapi.RefereeCall.Handle(mux, n.referee)
 	sealerapi.RoomCall.Handle(mux, n.room)
 	mux.HandleFunc("POST "+sealerapi.ImportPath, n.importModel)
@@ -103,6 +100,17 @@ func (n *node) handler() http.Handler {
 			n.seconds.WithLabelValues(r.URL.Path).Observe(time.Since(began).Seconds())
 		}
 	})
+}
+
+func (n *node) seal(ctx context.Context, _ pki.Identity, task *proof.SealTask) (*proof.Sealed, error) {
+	n.seals.Add(1)
+	defer n.seals.Add(-1)
+	if service.LaneOf(ctx) != service.InLine {
+		return task.Seal(givingWay(ctx, &n.inLineSeals))
+	}
+	n.inLineSeals.Add(1)
+	defer n.inLineSeals.Add(-1)
+	return task.Seal(ctx)
 }
 
 // offer greets the schedulers until ctx ends.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 )
@@ -67,8 +68,8 @@ func (r *rig) expect(tasks int, within time.Duration) {
 	all.Wait()
 	synctest.Wait()
 	for _, s := range r.sealers {
-		if s.running != 0 || len(r.waiting) > 0 {
-			r.t.Errorf("%s still has %d slots taken, and %d attempts wait", s.Name, s.running, len(r.waiting))
+		if s.allRunning() != 0 || len(r.waiting) > 0 {
+			r.t.Errorf("%s still has %d slots taken, and %d attempts wait", s.Name, s.allRunning(), len(r.waiting))
 		}
 	}
 }
@@ -144,8 +145,80 @@ func TestANewTermsFirstSealsStayInItsRegion(t *testing.T) {
 	p.Hear(cluster.Peer{Name: "far"}, slots)
 	p.Hear(cluster.Peer{Name: "near"}, slots)
 	for i, want := range []string{"near", "near", "near", "near", "far"} {
-		if got := <-p.ask(time.Now(), nil, nil).got; got.Name != want {
+		if got := <-p.ask(service.InLine, time.Now(), nil, nil).got; got.Name != want {
 			t.Errorf("seal %d goes to the %s sealer", i, got.Name)
 		}
 	}
+}
+
+func TestNeitherLaneKeepsTheOtherFromASealer(t *testing.T) {
+	for _, slots := range []int{1, 4} {
+		for flooding, other := range map[service.Lane]service.Lane{service.Ordinary: service.InLine, service.InLine: service.Ordinary} {
+			var p Pool
+			p.Hear(cluster.Peer{Name: "a"}, slots)
+			dealt := func(lane service.Lane) (n int) {
+				for range 10 {
+					n += len(p.ask(lane, time.Now(), nil, nil).got)
+				}
+				return n
+			}
+			if first, second := dealt(flooding), dealt(other); first != slots || second != (slots+1)/2 {
+				t.Errorf("of %d slots lane %d has %d, and then the other lane %d", slots, flooding, first, second)
+			}
+		}
+	}
+}
+
+// twoRegions has a near sealer and a far sealer, which have each made a seal of each lane.
+func twoRegions() *Pool {
+	p := &Pool{RoundTrip: func(peer cluster.Peer) time.Duration {
+		return map[string]time.Duration{"b-far": 30 * time.Millisecond}[peer.Name]
+	}}
+	for name, travel := range map[string]time.Duration{"a-near": 0, "b-far": 90 * time.Millisecond} {
+		p.Hear(cluster.Peer{Name: name}, 4)
+		p.sealers[name].timings = [service.Lanes]timing{
+			service.InLine: {60*time.Millisecond + travel, time.Now()}, service.Ordinary: {400*time.Millisecond + travel, time.Now()},
+		}
+	}
+	return p
+}
+
+func TestBulkSealsDoNotSendInLineSealsAbroad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := twoRegions()
+		for range 8 {
+			<-p.ask(service.Ordinary, time.Now(), nil, nil).got
+		}
+		p.release(p.sealers["a-near"], service.Ordinary, 2*time.Second, true)
+		if got := <-p.ask(service.InLine, time.Now(), nil, nil).got; got.Name != "a-near" {
+			t.Error("the in-line seal goes to", got.Name)
+		}
+		if patience := p.patience(service.InLine); patience > 400*time.Millisecond {
+			t.Errorf("it gets a copy after %v", patience)
+		}
+		if first := p.Live()[0].Name; first != "b-far" {
+			t.Error("a model is compiled by", first)
+		}
+	})
+}
+
+func TestASealerThatWasSlowOnceIsTriedAgainWithinSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := twoRegions()
+		p.release(<-p.ask(service.InLine, time.Now(), nil, nil).got, service.InLine, 450*time.Millisecond, false)
+		abroad := 0
+		for ; ; abroad++ {
+			p.Hear(cluster.Peer{Name: "a-near"}, 4)
+			p.Hear(cluster.Peer{Name: "b-far"}, 4)
+			got := <-p.ask(service.InLine, time.Now(), nil, nil).got
+			if got.Name == "a-near" {
+				break
+			}
+			time.Sleep(time.Second)
+			p.release(got, service.InLine, 160*time.Millisecond, true)
+		}
+		if abroad < 2 || abroad > 10 {
+			t.Errorf("the seals go abroad for %d s", abroad)
+		}
+	})
 }

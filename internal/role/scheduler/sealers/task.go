@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // Do calls attempt with one sealer after another, and with two at once if one is late or silent. It returns the first success, and how
-// long that attempt took. Tasks go in the order of since. If ctx ends first, the error also has the last failure.
+// long that attempt took. A task has the lane of ctx, and goes in the order of since. If ctx ends first, the error also has the last failure.
 func Do[T any](ctx context.Context, p *Pool, since time.Time, attempt func(context.Context, cluster.Peer) (T, error)) (T, time.Duration, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -53,12 +54,12 @@ func Do[T any](ctx context.Context, p *Pool, since time.Time, attempt func(conte
 			if len(running) > 0 {
 				busy = running[0]
 			}
-			queued = p.ask(since, busy, failed)
+			queued = p.ask(service.LaneOf(ctx), since, busy, failed)
 			got = queued.got
 		case s := <-got:
 			queued, got = nil, nil
 			if running = append(running, s); len(running) == 1 {
-				next = time.After(p.patience())
+				next = time.After(p.patience(service.LaneOf(ctx)))
 			}
 			go func(limit time.Duration) { ends <- try(ctx, p, s, limit, attempt) }(limit)
 		case e := <-ends:
@@ -92,6 +93,6 @@ func try[T any](ctx context.Context, p *Pool, s *sealer, limit time.Duration, at
 	e := end[T]{sealer: s}
 	e.result, e.err = attempt(ctx, s.Peer)
 	e.took = time.Since(began)
-	p.release(s, e.took, e.err == nil)
+	p.release(s, service.LaneOf(ctx), e.took, e.err == nil)
 	return e
 }
