@@ -76,7 +76,7 @@ func (a *attempt) input(ctx context.Context) (*proverapi.Input, error) {
 	if a.Input != nil {
 		return a.Input, nil
 	}
-	return call(ctx, a.node, proverapi.InputCall, &a.ref)
+	return call(ctx, a.node, proverapi.InputOf(a.ref), &a.ref)
 }
 
 // answer's result is of no use if the attempt has been cancelled.

@@ -202,13 +202,17 @@ func (r *Result) Attach(blobs [][]byte) {
 	}
 }
 
-// RefFormat is the query that names a result's attempt.
+// RefFormat is the query that names the attempt of a result or an input.
 const RefFormat = "term=%d&attempt=%d"
 
 // ResultOf names the attempt in the call's URL, so that the scheduler can drop a
 // result that it doesn't want without reading it.
-func ResultOf(ref Ref) rpc.Method[Result, None] {
-	call := ResultCall
+func ResultOf(ref Ref) rpc.Method[Result, None] { return naming(ref, ResultCall) }
+
+// InputOf is InputCall with the attempt in its URL, so that the scheduler knows the call's lane before it reads the call.
+func InputOf(ref Ref) rpc.Method[Ref, Input] { return naming(ref, InputCall) }
+
+func naming[Request, Reply any](ref Ref, call rpc.Method[Request, Reply]) rpc.Method[Request, Reply] {
 	call.Path += "?" + fmt.Sprintf(RefFormat, ref.Term, ref.Attempt)
 	return call
 }

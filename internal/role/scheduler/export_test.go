@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -19,7 +20,8 @@ func (c *Candidate) Forget(key store.Key) (known bool) {
 	}
 	t.step(func(p *plan.Planner, now time.Time) {
 		known = t.requests[planKey(key)] != nil
-		t.apply(p, now, store.Change{Decided: []store.Key{key}})
+		delete(t.requests, planKey(key))
+		p.Decide(now, planKey(key))
 	})
 	return known
 }
@@ -56,7 +58,7 @@ func (c *Candidate) OpenCalls() (n int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, p := range g.limiters {
-		n += p.bulk.open
+		n += p.inLine.open + p.bulk.open
 	}
 	return n
 }
@@ -73,7 +75,7 @@ func (c *Candidate) FillReplicasBudgets() (release func()) {
 }
 
 // Decide has the term store some outcomes.
-func (c *Candidate) Decide(d body.Draft) { c.serving.Load().recorder.decide(d) }
+func (c *Candidate) Decide(d body.Draft) { c.serving.Load().recorder.decide(service.Ordinary, d) }
 
 // Starve leaves the scheduler as if it had had hardly any processor time.
 func (c *Candidate) Starve() { c.starvation.Prolong(time.Now().Add(time.Hour)) }

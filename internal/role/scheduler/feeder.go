@@ -35,6 +35,9 @@ type job struct {
 	planned queue.Job                         // with its times on the planner's clock
 	loaded  map[store.Digest][]*store.Request // by piece, the lines that have no outcome
 	failed  map[store.Digest]int              // by piece, the reads that have failed
+	// arriving counts the lines that a read in progress has loaded. The planner counts them as unloaded too until the read ends,
+	// since it takes a read that leaves that count unchanged to have failed.
+	arriving int
 }
 
 // inTurn lists its pieces with those that have failed last, so that a lost one holds up no other.
@@ -55,38 +58,67 @@ type load struct {
 // A feeder reads piecesAtOnce for one job, and gives them pieceTime.
 const piecesAtOnce, pieceTime = 4, 30 * time.Second
 
-// apply takes the stores' news, which may be nil. agreed is now, by the wall clock.
-func (f *feeder) apply(p *plan.Planner, now, agreed time.Time, news *store.JobNews) {
-	if news == nil {
+// hear takes a change's news of jobs. It needs no lock, and only one goroutine at a time may call it.
+func (f *feeder) hear(change store.Change) {
+	agreed, ok := f.agreedTime()
+	if !ok {
 		return
 	}
-	for _, status := range news.Changed {
-		key := planKey(status.Key)
-		if f.jobs[key] == nil {
-			accepted, due := planTimes(now, agreed, status.Accepted, status.Due)
-			planned := queue.Job{Key: key, Model: service.QueueOf(status.Model, status.Length), Class: status.Class, Accepted: accepted, Due: due, Expires: status.Expires}
-			for _, piece := range status.Pieces {
-				planned.InputBytes = max(planned.InputBytes, piece.Bytes/max(1, piece.Count))
+	dated := time.Now()
+	var decided []queue.Key
+	inSteps(f.step, change.Jobs.Changed, jobsPerStep, func(p *plan.Planner, now time.Time, changed []store.JobStatus) {
+		for _, status := range changed {
+			j := f.jobs[planKey(status.Key)]
+			if j == nil {
+				j = newJob(status, now, agreed.Add(now.Sub(dated)))
+				f.jobs[j.planned.Key] = j
+			} else if !j.Accepted.Equal(status.Accepted) {
+				f.resign(errBehind)
+				return
 			}
-			f.jobs[key] = &job{planned: planned, loaded: map[store.Digest][]*store.Request{}, failed: map[store.Digest]int{}}
+			j.JobStatus = status
+			decided = j.takeOut(decided, func(r *store.Request) bool { return j.Decided(r.Line) })
+			p.SetJob(now, f.describe(j))
 		}
-		j := f.jobs[key]
-		j.JobStatus = status
-		p.Decide(now, f.forget(j, func(r *store.Request) bool { return j.Decided(r.Line) })...)
-		p.SetJob(now, f.describe(j))
-	}
-	slices.Sort(news.Open)
-	for key, j := range f.jobs {
-		if _, open := slices.BinarySearch(news.Open, j.Number); !open {
-			p.Decide(now, f.forget(j, func(*store.Request) bool { return true })...)
+	})
+	inSteps(f.step, f.ended(change), jobsPerStep, func(p *plan.Planner, now time.Time, ended []*job) {
+		for _, j := range ended {
+			decided = j.takeOut(decided, func(*store.Request) bool { return true })
 			p.SetJob(now, j.planned)
-			delete(f.jobs, key)
+			delete(f.jobs, j.planned.Key)
 		}
-	}
+	})
+	inSteps(f.step, decided, requestsPerStep, func(p *plan.Planner, now time.Time, keys []queue.Key) {
+		f.forget(keys)
+		p.Decide(now, keys...)
+	})
 }
 
-// forget lets go of some of a job's loaded lines, and returns them.
-func (f *feeder) forget(j *job, ended func(*store.Request) bool) (keys []queue.Key) {
+// ended lists the jobs that a change shows to have ended. It needs no lock, since only hear adds, changes or deletes a job's status.
+func (f *feeder) ended(change store.Change) (ended []*job) {
+	slices.Sort(change.Jobs.Open)
+	for _, j := range f.jobs {
+		if _, open := slices.BinarySearch(change.Jobs.Open, j.Number); !open {
+			ended = append(ended, j)
+		}
+	}
+	return ended
+}
+
+// newJob returns a job of which nothing is loaded. agreed is now, by the wall clock.
+func newJob(status store.JobStatus, now, agreed time.Time) *job {
+	accepted, due := planTimes(now, agreed, status.Accepted, status.Due)
+	planned := queue.Job{
+		Key: planKey(status.Key), Model: service.QueueOf(status.Model, status.Length), Class: status.Class, Accepted: accepted, Due: due, Expires: status.Expires,
+	}
+	for _, piece := range status.Pieces {
+		planned.InputBytes = max(planned.InputBytes, piece.Bytes/max(1, piece.Count))
+	}
+	return &job{planned: planned, loaded: map[store.Digest][]*store.Request{}, failed: map[store.Digest]int{}}
+}
+
+// takeOut takes some lines from the job's loaded lines, and appends their keys. The caller must have the feeder forget those.
+func (j *job) takeOut(keys []queue.Key, ended func(*store.Request) bool) []queue.Key {
 	for piece, lines := range j.loaded {
 		j.loaded[piece] = slices.DeleteFunc(lines, func(r *store.Request) bool {
 			if !ended(r) {
@@ -96,22 +128,27 @@ func (f *feeder) forget(j *job, ended func(*store.Request) bool) (keys []queue.K
 			return true
 		})
 	}
+	return keys
+}
+
+// forget lets go of some lines that have been taken out of their jobs.
+func (f *feeder) forget(keys []queue.Key) {
 	for _, key := range keys {
 		delete(f.requests, key)
 	}
 	f.lines -= len(keys)
-	return keys
 }
 
-// unload carries out that command.
+// unload carries out that command. Some of its lines may have been taken out already, and hear will forget those.
 func (f *feeder) unload(c command.Unload) {
 	lines, jobs := map[*store.Request]bool{}, map[*job]bool{}
 	for _, key := range c.Keys {
 		r := f.requests[key]
 		lines[r], jobs[f.jobs[planKey(r.Header.Key.Job())]] = true, true
 	}
+	delete(jobs, nil)
 	for j := range jobs {
-		f.forget(j, func(r *store.Request) bool { return lines[r] })
+		f.forget(j.takeOut(nil, func(r *store.Request) bool { return lines[r] }))
 	}
 }
 
@@ -120,6 +157,7 @@ func (f *feeder) describe(j *job) queue.Job {
 	f.library.version(j.Model)
 	planned := j.planned
 	planned.Cancelled = j.Cancelled
+	planned.Unloaded = j.arriving
 	for _, piece := range j.Pieces {
 		planned.Unloaded += j.unloaded(piece)
 	}
@@ -150,9 +188,10 @@ func (f *feeder) feed(c command.Feed) {
 		if f.ctx.Err() != nil {
 			return
 		}
+		f.accept(loads)
 		f.step(func(p *plan.Planner, now time.Time) {
-			f.accept(p, now, loads)
 			if j := f.jobs[c.Job]; j != nil {
+				j.arriving = 0
 				p.Fed(now, f.describe(j))
 			} else {
 				p.Fed(now, ended)
@@ -177,36 +216,48 @@ func (f *feeder) read(ctx context.Context, loads []load) error {
 	return reading.Wait()
 }
 
-// accept gives the planner the lines that have been read, unless they have been decided meanwhile.
-func (f *feeder) accept(p *plan.Planner, now time.Time, loads []load) {
+// accept gives the planner the lines that have been read, unless they have been decided meanwhile. It needs no lock.
+func (f *feeder) accept(loads []load) {
 	for _, l := range loads {
-		j := f.jobs[planKey(l.job.Key)]
-		if j == nil || j.Upload != l.job.Upload {
-			continue
+		openJob := func() *job {
+			if j := f.jobs[planKey(l.job.Key)]; j != nil && j.Upload == l.job.Upload {
+				return j
+			}
+			return nil
 		}
 		if l.lines == nil {
-			j.failed[l.piece.Hash]++
-			continue
+			f.step(func(*plan.Planner, time.Time) {
+				if j := openJob(); j != nil {
+					j.failed[l.piece.Hash]++
+				}
+			})
 		}
-		open, v := j.loaded[l.piece.Hash], f.library.version(j.Model)
-		var planned []queue.Request
-		for i := range l.lines {
-			r, of := &l.lines[i], j.planned
-			if key := planKey(r.Header.Key); !j.Decided(r.Line) && f.requests[key] == nil {
-				f.requests[key], open = r, append(open, r)
-				planned = append(planned, queue.Request{
-					Key: key, Job: of.Key.ID, Model: v.queueOf(r.Codes), Class: of.Class, Accepted: of.Accepted, Due: of.Due, Expires: of.Expires,
-				})
+		planned := make([]queue.Request, 0, requestsPerStep)
+		inSteps(f.step, l.lines, requestsPerStep, func(p *plan.Planner, now time.Time, lines []store.Request) {
+			j := openJob()
+			if j == nil {
+				return
 			}
-		}
-		j.loaded[l.piece.Hash], f.lines = open, f.lines+len(planned)
-		p.Accept(now, planned...)
+			open, v := j.loaded[l.piece.Hash], f.library.version(j.Model)
+			planned = planned[:0]
+			for i := range lines {
+				r, of := &lines[i], &j.planned
+				if key := planKey(r.Header.Key); !j.Decided(r.Line) && f.requests[key] == nil {
+					f.requests[key], open = r, append(open, r)
+					planned = append(planned, queue.Request{
+						Key: key, Job: of.Key.ID, Model: v.queueOf(r.Codes), Class: of.Class, Accepted: of.Accepted, Due: of.Due, Expires: of.Expires,
+					})
+				}
+			}
+			j.loaded[l.piece.Hash], j.arriving, f.lines = open, j.arriving+len(planned), f.lines+len(planned)
+			p.Accept(now, planned...)
+		})
 	}
 }
 
 // readRecorded reads the pieces that a listing's batches need, and returns a function that gives their lines to a planner
-// which has had the listing. It needs no lock. A batch whose piece can't be read in time is dropped.
-func (f *feeder) readRecorded(ctx context.Context, listing store.Change, reading *sync.WaitGroup) func(*plan.Planner, time.Time) {
+// which has had the listing. Neither needs a lock. A batch whose piece can't be read in time is dropped.
+func (f *feeder) readRecorded(ctx context.Context, listing store.Change, reading *sync.WaitGroup) func() {
 	needed := map[store.Digest]bool{}
 	for _, b := range listing.Batches {
 		for _, hash := range b.Pieces {
@@ -222,23 +273,28 @@ func (f *feeder) readRecorded(ctx context.Context, listing store.Change, reading
 		}
 	}
 	reading.Go(func() { f.read(ctx, loads) })
-	return func(p *plan.Planner, now time.Time) {
-		f.accept(p, now, loads)
-		for _, j := range f.jobs {
-			p.SetJob(now, f.describe(j))
-		}
+	return func() {
+		f.accept(loads)
+		f.step(func(p *plan.Planner, now time.Time) {
+			for _, j := range f.jobs {
+				j.arriving = 0
+				p.SetJob(now, f.describe(j))
+			}
+		})
 	}
 }
 
 // piecesOf lists the pieces that have lines among some requests.
 func (f *feeder) piecesOf(requests []*store.Request) (pieces []store.Digest) {
+	var lastJob store.Key
+	var last store.Piece
 	for _, r := range requests {
-		if r.Line == 0 {
+		if r.Line == 0 || last.Compare(r.Line) == 0 && r.Header.Key.Job() == lastJob {
 			continue
 		}
 		if j := f.jobs[planKey(r.Header.Key.Job())]; j != nil {
 			if piece, open := j.Piece(r.Line); open && !slices.Contains(pieces, piece.Hash) {
-				pieces = append(pieces, piece.Hash)
+				pieces, last, lastJob = append(pieces, piece.Hash), piece, j.Key
 			}
 		}
 	}

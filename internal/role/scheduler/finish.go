@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
@@ -28,7 +29,7 @@ func (t *term) finish(s *command.Stack) {
 	if err != nil {
 		if t.ctx.Err() == nil {
 			t.Log.Error("no sealer has sealed a stack, so its batches are given up", "batches", len(s.Batches), "error", err)
-			t.step(func(p *plan.Planner, now time.Time) { p.Unsealed(now, s) })
+			t.stepIn(s.Lane, func(p *plan.Planner, now time.Time) { p.Unsealed(now, s) })
 		}
 		return
 	}
@@ -38,7 +39,7 @@ func (t *term) finish(s *command.Stack) {
 		results[i] = len(proved.Batch.Members) // a trial has none
 	}
 	t.billOwnTime()
-	t.step(func(p *plan.Planner, now time.Time) {
+	t.stepIn(s.Lane, func(p *plan.Planner, now time.Time) {
 		costs = t.bill.charge(p.Shares(s), results) // a trial's cost is nobody's
 		p.Sealed(now, s, took)
 	})
@@ -56,12 +57,12 @@ func (t *term) finish(s *command.Stack) {
 	}
 	stored, ok := 0, true
 	if len(recorded) > 0 {
-		if stored, ok = t.recorder.decide(draft, recorded...); ok {
+		if stored, ok = t.recorder.decide(s.Lane, draft, recorded...); ok {
 			t.metrics.finished(s)
 			recordTraces(s, provedAt, sealedAt)
 		}
 	}
-	t.step(func(p *plan.Planner, now time.Time) {
+	t.stepIn(s.Lane, func(p *plan.Planner, now time.Time) {
 		if ok {
 			p.Stored(now, s, stored)
 		} else if t.ctx.Err() == nil {
@@ -79,7 +80,7 @@ type sealedStack struct {
 // seal has a stack sealed, and also returns how long its sealer took. The stack goes no further: only
 // its seal does. The seal's secret is drawn here, is sent only to sealers, and is kept nowhere.
 func (t *term) seal(s *command.Stack) (*sealedStack, time.Duration, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, max(sealMark*t.Node.Deadline.Duration, minSealLimit))
+	ctx, cancel := context.WithTimeout(service.WithLane(t.ctx, s.Lane), max(sealMark*t.Node.Deadline.Duration, minSealLimit))
 	defer cancel()
 	task := &proof.SealTask{Stack: s.Proof}
 	rand.Read(task.Seed[:])

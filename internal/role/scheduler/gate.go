@@ -13,40 +13,43 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 )
 
-// A gate bounds what provers' calls can cost a term, before any message is read. It knows nothing of the plan but whether a result is wanted.
+// A gate bounds what provers' calls can cost a term, before any message is read. It knows nothing of the plan but whether an attempt is wanted, and its lane.
 type gate struct {
 	next        http.Handler
-	wanted      func(prover string, ref proverapi.Ref) bool
-	downloading chan struct{} // holds a token for each piece of a file that is being sent
+	wanted      func(prover string, ref proverapi.Ref) (service.Lane, bool)
+	dropped     prometheus.Counter // of the results that are not wanted
+	downloading chan struct{}      // holds a token for each piece of a file that is being sent
 	replicas    replicaLimits
 
 	mu       sync.Mutex
 	limiters map[string]*proverLimiter
 }
 
-// newGate returns a gate before next, for a cluster that allows so many replicas. It calls wanted, with no lock held, before it reads a result.
-func newGate(next http.Handler, replicas int, wanted func(prover string, ref proverapi.Ref) bool) *gate {
+// newGate returns a gate before next, for a cluster that allows so many replicas. It calls wanted, with no lock held, before it reads a result or sends an input.
+func newGate(next http.Handler, replicas int, dropped prometheus.Counter, wanted func(prover string, ref proverapi.Ref) (service.Lane, bool)) *gate {
 	return &gate{
-		next: next, wanted: wanted, downloading: make(chan struct{}, maxDownloads),
+		next: next, wanted: wanted, dropped: dropped, downloading: make(chan struct{}, maxDownloads),
 		replicas: newReplicaLimits(replicas), limiters: map[string]*proverLimiter{},
 	}
 }
 
 // A proverLimiter bounds what one prover can cost. The limits are far above what an honest
-// prover needs, and polls have their own, so that bulk never holds up a heartbeat.
+// prover needs. Polls have their own, and so have the inputs and results of in-line tasks, so that bulk never holds up either.
 type proverLimiter struct {
-	polls, bulk callLimiter
-	uploading   map[uint64]bool // by attempt
-	downloading chan struct{}   // holds a token while it is being sent a piece of a file
-	news        chan struct{}   // closed when its orders change
-	used        time.Time       // when it last began a call
+	polls, inLine, bulk callLimiter
+	uploading           map[uint64]bool // by attempt
+	downloading         chan struct{}   // holds a token while it is being sent a piece of a file
+	news                chan struct{}   // closed when its orders change
+	used                time.Time       // when it last began a call
 }
 
 type callLimiter struct {
@@ -81,6 +84,7 @@ func (g *gate) limiter(name string) *proverLimiter {
 	if g.limiters[name] == nil {
 		g.limiters[name] = &proverLimiter{
 			polls:     callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
+			inLine:    callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			bulk:      callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
@@ -109,15 +113,16 @@ func (g *gate) forgetIdle(now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	maps.DeleteFunc(g.limiters, func(_ string, p *proverLimiter) bool {
-		return p.polls.open+p.bulk.open == 0 && now.Sub(p.used) > time.Minute
+		return p.polls.open+p.inLine.open+p.bulk.open == 0 && now.Sub(p.used) > time.Minute
 	})
 }
 
 // A callInfo is what handlers learn of a prover's call besides its message.
 type callInfo struct {
 	ip string
-	// ref is the attempt whose result it brings.
-	ref proverapi.Ref
+	// ref is the attempt whose result it brings, or whose input it fetches. lane is that attempt's lane, and so no prover's choice.
+	ref  proverapi.Ref
+	lane service.Lane
 }
 
 type callInfoKey struct{}
@@ -134,7 +139,11 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var v callInfo
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
-	p, l, leave, refusal := g.enter(from.Name, r.URL.Path, v.ref)
+	var wanted bool
+	if r.URL.Path == proverapi.ResultCall.Path || r.URL.Path == proverapi.InputCall.Path {
+		v.lane, wanted = g.wanted(from.Name, v.ref)
+	}
+	p, l, leave, refusal := g.enter(from.Name, r.URL.Path, v, wanted)
 	if refusal != 0 {
 		w.WriteHeader(refusal)
 		return
@@ -161,7 +170,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case path == proverapi.FileCall.Path:
 		turns = []chan struct{}{p.downloading, downloading}
 	case budgeted != nil && (path == proverapi.InputCall.Path || path == proverapi.ClaimsCall.Path):
-		turns = []chan struct{}{g.replicas.building}
+		turns = []chan struct{}{g.replicas.building[v.lane]}
 	}
 	if l.limiter.WaitN(ctx, 1+int(min(r.ContentLength/l.requestBytes, tokenBurst/2))) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -210,9 +219,8 @@ func awaitTurns(ctx context.Context, r *http.Request, turns []chan struct{}) (en
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (g *gate) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
-	isResult := path == proverapi.ResultCall.Path
-	unwanted := isResult && !g.wanted(name, ref)
+func (g *gate) enter(name, path string, call callInfo, wanted bool) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
+	isResult, ref := path == proverapi.ResultCall.Path, call.ref
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.limiters[name] == nil && pki.IsReplica(name) && !g.replicas.names.Allow() {
@@ -222,11 +230,14 @@ func (g *gate) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l 
 	p.used = time.Now()
 	if l = &p.bulk; path == proverapi.PollCall.Path {
 		l = &p.polls
+	} else if call.lane == service.InLine {
+		l = &p.inLine
 	}
 	switch {
 	case l.open >= maxOpenCalls || isResult && p.uploading[ref.Attempt]:
 		return nil, nil, nil, http.StatusTooManyRequests
-	case unwanted:
+	case isResult && !wanted:
+		g.dropped.Inc()
 		return nil, nil, nil, http.StatusGone
 	case isResult:
 		p.uploading[ref.Attempt] = true

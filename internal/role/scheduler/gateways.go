@@ -49,14 +49,9 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *remote.Grant
 }
 
 func (t *term) admitJob(ctx context.Context, _ pki.Identity, ask *service.Ask) (*remote.JobReply, error) {
-	t.admitting.Lock()
-	defer t.admitting.Unlock()
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
 	var reply remote.JobReply
 	t.step(func(p *plan.Planner, now time.Time) {
-		if t.library.version(ask.Model); now.Sub(t.followed) < admission.Lifetime {
+		if t.library.version(ask.Model); ctx.Err() == nil && now.Sub(t.followed) < admission.Lifetime {
 			reply.Verdict = p.AdmitJob(now, *ask)
 		}
 	})

@@ -32,10 +32,10 @@ var errUnreadable = errors.New("the version's manifest is missing or wrong")
 // A library reads the versions' manifests for the planner, and passes their files on to provers and sealers.
 type library struct {
 	*tenure
-	step         stepper
-	measurements *measurements
-	files        *modelfile.Reader
-	memos        *memos
+	step, stepInLine stepper
+	measurements     *measurements
+	files            *modelfile.Reader
+	memos            *memos
 
 	// These belong to the term's lock.
 	versions map[shape.Digest]*version
@@ -223,7 +223,7 @@ func (l *library) dropIdleWeights(now time.Time) {
 // Any prover may need any manifest, for a stack.
 func (l *library) file(ctx context.Context, from pki.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
 	var v *version
-	l.step(func(p *plan.Planner, _ time.Time) {
+	l.stepInLine(func(p *plan.Planner, _ time.Time) { // since an in-line task may lack a manifest or a memo
 		if from.Role == cluster.Sealer || !ref.Compiled || slices.Contains(p.Orders(from.Name).Load, ref.Model) {
 			v = l.versions[ref.Model]
 		}

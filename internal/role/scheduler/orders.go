@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -38,7 +39,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		defer t.mu.Unlock()
 		t.pollers.end(from.Name, time.Now())
 	}()
-	t.step(func(p *plan.Planner, now time.Time) {
+	t.stepInLine(func(p *plan.Planner, now time.Time) {
 		if cores := p.Cores(from.Name); cores > 0 {
 			t.bill.hearProver(now, from.Name, poll.Spent.CPU, cores)
 		}
@@ -72,7 +73,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		t.step(func(p *plan.Planner, _ time.Time) { orders, suspects = p.Orders(from.Name), t.suspects })
+		t.stepInLine(func(p *plan.Planner, _ time.Time) { orders, suspects = p.Orders(from.Name), t.suspects })
 	}
 	reply := &proverapi.Orders{
 		Term: t.number, Revision: orders.Revision, Load: orders.Load, Placed: orders.Placed, Batches: orders.Batches, Finishing: orders.Finishing, Suspects: suspects,
@@ -90,20 +91,28 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 		})
 	}
 	// Replicas' polls share one small budget of memory, which a stranger could hold by not reading its inputs.
-	if distance > 0 && !offer.Replica {
-		t.addInputs(from.Name, orders.Attempts, reply.Tasks)
+	if !offer.Replica {
+		t.addInputs(from.Name, distance > 0, orders.Attempts, reply.Tasks)
 	}
 	return reply, nil
 }
 
-// addInputs saves a distant prover the round trip that would fetch each new task's input, if the inputs are small.
-func (t *term) addInputs(prover string, attempts []*command.Attempt, orders []proverapi.Order) {
+// addInputs saves a prover the round trip that would fetch each new task's input, if the inputs are small. An ordinary task gets its
+// input so only if the prover is far, and if no in-line task would wait while that input is put together and sent.
+func (t *term) addInputs(prover string, far bool, attempts []*command.Attempt, orders []proverapi.Order) {
 	t.mu.Lock()
 	sent := t.pollers.ordered(prover, attempts)
 	t.mu.Unlock()
-	room := proverapi.MaxWithOrders
+	isNew := func(a *command.Attempt, lane service.Lane) bool { return a.ID > sent && a.Batch.Lane == lane }
+	lane, room := service.InLine, proverapi.MaxWithOrders
+	if far && !slices.ContainsFunc(attempts, func(a *command.Attempt) bool { return isNew(a, service.InLine) }) {
+		lane = service.Ordinary
+	}
 	for i, a := range attempts {
-		if size := inputBytes(a); a.ID > sent && size <= room {
+		if !isNew(a, lane) {
+			continue
+		}
+		if size := inputBytes(a); size <= room {
 			orders[i].Input, room = t.inputOf(a), room-size
 		}
 	}
@@ -162,10 +171,21 @@ func (t *term) wanted(name string, ref proverapi.Ref) (*command.Attempt, *batch,
 	return a, contents(a.Batch), nil
 }
 
-func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
-	a, _, err := t.wanted(from.Name, *ref)
+// laneOf tells the gate whether an attempt is wanted, and in which lane.
+func (t *term) laneOf(prover string, ref proverapi.Ref) (_ service.Lane, wanted bool) {
+	_, b, err := t.wanted(prover, ref)
+	if err != nil {
+		return service.Ordinary, false
+	}
+	return b.Lane, true
+}
+
+func (t *term) input(ctx context.Context, from pki.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
+	a, b, err := t.wanted(from.Name, *ref)
 	if err != nil {
 		return nil, err
+	} else if callInfoOf(ctx).lane == service.InLine && b.Lane != service.InLine {
+		return nil, errNotWanted // the call's URL names another attempt
 	}
 	return t.inputOf(a), nil
 }

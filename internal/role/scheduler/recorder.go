@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
@@ -58,7 +59,7 @@ func outputBytes(d body.Draft) (bytes int64) {
 
 // decide stores some outcomes in one segment, drops the recorded batches with those IDs, and returns about how many bytes it stored.
 // It keeps trying for as long as the term lasts. After that the requests are still open, and so are the next scheduler's.
-func (r *recorder) decide(d body.Draft, batches ...string) (stored int, ok bool) {
+func (r *recorder) decide(lane service.Lane, d body.Draft, batches ...string) (stored int, ok bool) {
 	defer func() { r.metrics.archived.Add(float64(stored)) }()
 	defer r.writes.begin()()
 	if bytes := min(outputBytes(d), shape.MaxStackBytes); bytes > wideBytes {
@@ -72,7 +73,7 @@ func (r *recorder) decide(d body.Draft, batches ...string) (stored int, ok bool)
 		if !ok {
 			return 0, false
 		}
-		stored, err := r.Store.Decide(r.ctx, d, batches, agreed)
+		stored, err := r.Store.Decide(service.WithLane(r.ctx, lane), d, batches, agreed)
 		if err == nil || r.ctx.Err() != nil {
 			return stored, err == nil
 		}
@@ -105,7 +106,7 @@ func (r *recorder) expire(c command.Expire, open map[queue.Key]*store.Request) {
 // storeFailures stores all that the stores will take, since the planner never lists a failure again. One request that is no longer
 // open, such as a line of a job that was given up, has its whole segment refused. So a refused group is halved, down to one job or request.
 func (r *recorder) storeFailures(failures []body.Failure, status string) {
-	if _, ok := r.decide(body.Draft{Failures: failures}); ok {
+	if _, ok := r.decide(service.Ordinary, body.Draft{Failures: failures}); ok {
 		r.Log.Warn("requests failed", "requests", len(failures), "why", failures[0].Reason)
 		r.metrics.outcomes.WithLabelValues(status).Add(float64(len(failures)))
 		return

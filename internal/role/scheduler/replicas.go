@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 // A proverLimiter bounds what one name can cost. But one holder of the enrolment token can have every replica's name,
@@ -15,8 +17,10 @@ type replicaLimits struct {
 	names *rate.Limiter
 	// polls and bulk are the bytes of the calls in progress, and of their replies.
 	polls, bulk *budget
-	// These hold a token for each piece of a file that is being sent, and for each input that is being put together.
-	downloading, building chan struct{}
+	// downloading holds a token for each piece of a file that is being sent.
+	downloading chan struct{}
+	// building holds a token for each input that is being put together, by lane.
+	building [service.Lanes]chan struct{}
 }
 
 const (
@@ -33,7 +37,8 @@ func newReplicaLimits(names int) replicaLimits {
 	return replicaLimits{
 		names: rate.NewLimiter(rate.Limit(names)/60, 2*names),
 		polls: &budget{semaphore.NewWeighted(size), size}, bulk: &budget{semaphore.NewWeighted(size), size},
-		downloading: make(chan struct{}, maxDownloads), building: make(chan struct{}, maxBuilding),
+		downloading: make(chan struct{}, maxDownloads),
+		building:    [service.Lanes]chan struct{}{make(chan struct{}, maxBuilding), make(chan struct{}, maxBuilding)},
 	}
 }
 

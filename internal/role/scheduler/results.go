@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -18,13 +20,12 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// resultWanted tells the gate whether to read a result.
-func (t *term) resultWanted(prover string, ref proverapi.Ref) bool {
-	_, _, err := t.wanted(prover, ref)
-	if err != nil {
-		t.metrics.dropped.Inc()
-	}
-	return err == nil
+// verifiers hold a token for each check in progress, by lane. Ordinary checks leave a quarter of the threads to all else.
+type verifiers [service.Lanes]chan struct{}
+
+func newVerifiers() verifiers {
+	threads := min(runtime.GOMAXPROCS(0), 8)
+	return verifiers{service.InLine: make(chan struct{}, threads), service.Ordinary: make(chan struct{}, max(1, threads*3/4))}
 }
 
 // result takes an attempt's one answer.
@@ -32,7 +33,7 @@ func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.
 	var a *command.Attempt
 	var b *batch
 	var trusted bool
-	t.step(func(p *plan.Planner, now time.Time) {
+	t.stepIn(callInfoOf(ctx).lane, func(p *plan.Planner, now time.Time) {
 		a, trusted = p.Deliver(now, from.Name, callInfoOf(ctx).ref.Attempt)
 		if a != nil {
 			b = contents(a.Batch)
@@ -56,7 +57,7 @@ func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, 
 	case result.Dispute != nil:
 		checked.Disputed = result.Dispute
 	default:
-		t.verifying <- struct{}{}
+		t.verifying[b.Lane] <- struct{}{}
 		start := time.Now()
 		var err error
 		if a.Kind == shape.Stack {
@@ -65,12 +66,12 @@ func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, 
 			checked.Answer, err = b.check(a, result, trusted)
 		}
 		t.metrics.checked(a, time.Since(start))
-		<-t.verifying
+		<-t.verifying[b.Lane]
 		if err != nil {
 			checked = command.Result{Invalid: clip(err.Error())}
 		}
 	}
-	t.step(func(p *plan.Planner, now time.Time) {
+	t.stepIn(b.Lane, func(p *plan.Planner, now time.Time) {
 		if checked.Answer != nil && a.Kind != shape.Stack {
 			b.version.longest = max(b.version.longest, len(checked.Answer.Data))
 			b.proving.note(a.Kind, now)
@@ -81,15 +82,15 @@ func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, 
 
 // recheck verifies a slice's proof that was passed on unchecked.
 func (t *term) recheck(b *batch, c command.Check, data []byte) {
-	t.verifying <- struct{}{}
+	t.verifying[b.Lane] <- struct{}{}
 	_, err := b.check(&command.Attempt{Task: shape.Task{Kind: shape.Slice, Index: c.Node}, Pass: c.Pass}, &proverapi.Result{Data: data}, false)
-	<-t.verifying
+	<-t.verifying[b.Lane]
 	t.metrics.rechecked.Inc()
 	why := ""
 	if err != nil {
 		why = clip(err.Error())
 	}
-	t.step(func(p *plan.Planner, now time.Time) { p.Checked(now, c, why) })
+	t.stepIn(b.Lane, func(p *plan.Planner, now time.Time) { p.Checked(now, c, why) })
 }
 
 // check verifies a proof for the statement that the scheduler ordered, or if it is

@@ -11,7 +11,7 @@ import (
 func (c *Candidate) watchStarvation(ctx context.Context) {
 	takeLock := func() {
 		if t := c.serving.Load(); t != nil {
-			t.step(func(*plan.Planner, time.Time) {})
+			t.stepInLine(func(*plan.Planner, time.Time) {})
 		}
 	}
 	c.starvation.Watch(ctx, takeLock, func() { c.Log.Warn("this scheduler is short of processor time") })

@@ -3,13 +3,9 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +52,8 @@ func (t *tenure) agreedTime() (_ time.Time, ok bool) {
 // A term is the time from a scheduler's election until it is deposed or resigns. It starts from nothing
 // but the stores' records, and nothing of it outlasts its context but its measurements and the served time.
 //
-// Events reach the planner one at a time, through step. Whatever takes longer
-// than a map lookup, such as verifying or calling the stores, happens outside. The term itself carries out the planner's
+// Events reach the planner one at a time, in steps. Verifying, hashing and
+// calling other nodes happen outside those. The term itself carries out the planner's
 // commands and answers calls. Each other job has a part: the gate, the library, the measurements, the referee, the feeder, the recorder and the bill.
 type term struct {
 	*tenure
@@ -66,13 +62,10 @@ type term struct {
 	office    context.Context
 	finishing sync.WaitGroup
 	// served and halted are as the planner says, for the renewals of the leader's record, which must not wait for the lock.
-	served *atomic.Int64
-	halted atomic.Bool
-	mux    *http.ServeMux
-	// verifying holds a token for each check in progress.
-	verifying chan struct{}
-	// admitting lets one job at a time wait for the lock, since its admission goes through all the open ones.
-	admitting sync.Mutex
+	served    *atomic.Int64
+	halted    atomic.Bool
+	mux       *http.ServeMux
+	verifying verifiers
 
 	gate         *gate
 	library      *library
@@ -84,6 +77,8 @@ type term struct {
 
 	// queued counts the steps that wait for the lock.
 	queued atomic.Int32
+	// ordinary is held by the one ordinary step that has the lock, or is waiting for it.
+	ordinary sync.Mutex
 
 	mu       sync.Mutex
 	planner  *plan.Planner
@@ -102,12 +97,12 @@ func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int
 	ctx, resign := context.WithCancelCause(ctx)
 	shared := &tenure{Candidate: c, ctx: ctx, resign: resign, logLimiter: rate.NewLimiter(20, 500)}
 	t := &term{
-		tenure: shared, number: number, served: served, mux: http.NewServeMux(), verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
+		tenure: shared, number: number, served: served, mux: http.NewServeMux(), verifying: newVerifiers(),
 		measurements: &measurements{tenure: shared}, recorder: &recorder{tenure: shared, wide: semaphore.NewWeighted(shape.MaxStackBytes)},
 		requests: map[queue.Key]*store.Request{}, names: names{}, gateways: map[string]time.Time{}, pollers: pollers{}, bill: newBill(),
 	}
-	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), t.resultWanted)
-	t.library = &library{tenure: shared, step: t.step, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}, queues: map[shape.Digest]*lengthClass{}}
+	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), c.metrics.dropped, t.laneOf)
+	t.library = &library{tenure: shared, step: t.step, stepInLine: t.stepInLine, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}, queues: map[shape.Digest]*lengthClass{}}
 	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}}
 	t.referee = &referee{tenure: shared, step: t.step, inFlight: t.inFlight, turn: make(chan struct{}, 1)}
 	remote.GrantCall.Handle(t.mux, t.grant)
@@ -147,8 +142,15 @@ func (t *term) run() error {
 	defer t.serving.Store(nil)
 	defer t.withdraw()
 	defer context.AfterFunc(t.office, t.withdraw)()
-	var ticking sync.WaitGroup
-	defer ticking.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
+	unheard := make(chan store.Change, maxUnheard)
+	defer close(unheard)
+	background.Go(func() {
+		for change := range unheard {
+			t.hearJobs(change)
+		}
+	})
 	tally := tally{patience: tallyPatience}
 	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
 		following, listAgain := context.WithCancel(t.ctx)
@@ -157,21 +159,20 @@ func (t *term) run() error {
 				if t.takeOver(change, elected) {
 					t.serving.Store(t)
 					t.notice.serve(t.number)
-					ticking.Go(t.tick)
+					background.Go(t.tick)
 					go t.recorder.watchBucket(t.step)
 					go t.billOthers()
 					tookOver()
 				}
 				return
 			}
-			t.step(func(p *plan.Planner, now time.Time) {
-				t.apply(p, now, change)
-				if lone := len(t.requests) - t.feeder.lines; tally.diverged(now, lone, change.Open) {
-					t.Log.Error("lost count of the open requests, and will list them again", "known", lone, "stored", change.Open)
-					t.metrics.relistings.Inc()
-					listAgain()
-				}
-			})
+			t.hearRequests(change)
+			unheard <- store.Change{Reset: change.Reset, Jobs: change.Jobs, AsOf: change.AsOf}
+			if lone := t.countLone(); tally.diverged(time.Now(), lone, change.Open) {
+				t.Log.Error("lost count of the open requests, and will list them again", "known", lone, "stored", change.Open)
+				t.metrics.relistings.Inc()
+				listAgain()
+			}
 		})
 		if following.Err() == nil {
 			t.resign(fmt.Errorf("%w: it can't follow the open requests: %v", errStuck, err))
@@ -179,6 +180,12 @@ func (t *term) run() error {
 		listAgain()
 	}
 	return context.Cause(t.ctx)
+}
+
+func (t *term) countLone() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.requests) - t.feeder.lines
 }
 
 // withdraw stops showing the term, unless a later term is shown already.
@@ -241,8 +248,13 @@ func (t *term) takeOver(change store.Change, elected time.Time) bool {
 		for _, v := range known {
 			t.library.describe(p, now, v)
 		}
-		t.apply(p, now, change)
-		feedRecorded(p, now)
+	})
+	t.hearRequests(change)
+	t.hearJobs(change)
+	if feedRecorded(); t.ctx.Err() != nil {
+		return false
+	}
+	t.step(func(p *plan.Planner, now time.Time) {
 		recovered := 0
 		for _, record := range change.Batches {
 			keys := make([]queue.Key, len(record.Members))
@@ -296,91 +308,13 @@ func (t *term) preload() {
 	}
 }
 
-// names are those of tenants and models, each held once.
-type names map[string]string
-
-func (n names) intern(name string) string {
-	if _, ok := n[name]; !ok {
-		n[name] = name
-	}
-	return n[name]
-}
-
-func planKey(k store.Key) queue.Key { return queue.Key{Tenant: k.Tenant, ID: k.ID} }
-
-func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
-	agreed, ok := t.agreedTime()
-	if !ok {
-		return
-	}
-	if t.missedAnExpiry(change) {
-		t.resign(errBehind)
-		return
-	}
-	if !change.AsOf.IsZero() {
-		t.followed, t.answered = change.AsOf, now
-	}
-	var unlisted map[queue.Key]*store.Request
-	if change.Reset {
-		unlisted = maps.Clone(t.requests)
-		maps.DeleteFunc(unlisted, func(_ queue.Key, r *store.Request) bool { return r.Line > 0 })
-	}
-	for _, r := range change.Accepted {
-		// Intern tenant and model names to cut GC time: 200,000 open requests share a few dozen strings.
-		r.Header.Key.Tenant, r.Header.ModelName = t.names.intern(r.Header.Key.Tenant), t.names.intern(r.Header.ModelName)
-		key := planKey(r.Header.Key)
-		delete(unlisted, key)
-		if t.requests[key] == nil {
-			t.requests[key] = &r
-			traceHeard(&r, now)
-			t.library.version(r.Header.Model)
-			accepted, due := planTimes(now, agreed, r.Accepted, r.Due)
-			p.Accept(now, queue.Request{
-				Key: key, Model: service.QueueOf(r.Header.Model, r.Length), Class: r.Class, Accepted: accepted, Due: due, Expires: r.Expires,
-			})
-		}
-	}
-	decided := slices.Collect(maps.Keys(unlisted))
-	for _, key := range change.Decided {
-		decided = append(decided, planKey(key))
-	}
-	for _, key := range decided {
-		if r := t.requests[key]; r != nil {
-			t.metrics.requestSeconds.WithLabelValues(r.Class.String()).Observe(agreed.Sub(r.Accepted).Seconds())
-		}
-		delete(t.requests, key)
-	}
-	p.Decide(now, decided...)
-	t.feeder.apply(p, now, agreed, change.Jobs)
-}
-
-var errBehind = errors.New("it has fallen so far behind the stores that an ID has expired and been used again")
-
-// missedAnExpiry reports whether a change has a new request or job under the key of one that the term takes to be open.
-// The queues and the batches know work only by its key, so a new term must start from what is open now.
-func (t *term) missedAnExpiry(change store.Change) bool {
-	return slices.ContainsFunc(change.Accepted, func(r store.Request) bool {
-		known := t.requests[planKey(r.Header.Key)]
-		return known != nil && !known.Accepted.Equal(r.Accepted)
-	}) || change.Jobs != nil && slices.ContainsFunc(change.Jobs.Changed, func(j store.JobStatus) bool {
-		known := t.feeder.jobs[planKey(j.Key)]
-		return known != nil && !known.Accepted.Equal(j.Accepted)
-	})
-}
-
-// planTimes moves a request's times from the wall clock, which says agreed, to the planner's. They decide only its place in line.
-func planTimes(now, agreed, accepted, due time.Time) (_, _ time.Time) {
-	arrived := now.Add(-max(agreed.Sub(accepted), 0))
-	return arrived, arrived.Add(max(due.Sub(accepted), 0))
-}
-
 func (t *term) tick() {
 	for n := 0; process.Sleep(t.ctx, plan.TickEvery); n++ {
 		if _, ok := t.agreedTime(); !ok {
 			return
 		}
 		done := t.watch("a tick", tickLimit)
-		t.step(func(p *plan.Planner, now time.Time) {
+		t.stepInLine(func(p *plan.Planner, now time.Time) {
 			p.SetQuorum(now.Sub(t.answered) < quorumLasts && t.recorder.working(now))
 			p.SetSealers(t.seals.Slots())
 			if office, _ := t.notice.shownTo(cluster.Prover); office.InDoubt {
@@ -405,24 +339,6 @@ func (t *term) tick() {
 			}
 		})
 		done()
-	}
-}
-
-// A stepper is a term's step, by which its parts reach the planner.
-type stepper func(func(p *plan.Planner, now time.Time))
-
-// step gives f the planner, and then carries out the planner's commands.
-func (t *term) step(f func(p *plan.Planner, now time.Time)) {
-	t.queued.Add(1)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.planner.SetBurst(t.queued.Add(-1) > 0)
-	f(t.planner, time.Now())
-	t.planner.SetBurst(t.queued.Load() > 0)
-	for _, c := range t.planner.Commands() {
-		if t.office.Err() == nil {
-			t.execute(c)
-		}
 	}
 }
 
