@@ -83,8 +83,9 @@ func (s *shelf) first(ctx context.Context, l synth.Listing, published []client.M
 	}
 	if i := slices.IndexFunc(published, func(m client.Model) bool { return m.Name == l.Name }); i >= 0 {
 		versions[published[i].Versions[0]] = e.model
-		_, hasTarget := s.targets[l.Group]
-		if active := published[i].Active; active != nil && *active == published[i].Versions[0] && !hasTarget {
+		target, hasTarget := s.targets[l.Group]
+		sameTarget := !hasTarget || target.Seconds() == published[i].TargetLatency
+		if active := published[i].Active; active != nil && *active == published[i].Versions[0] && sameTarget {
 			return nil
 		}
 		e.commitment = published[i].Versions[0]
