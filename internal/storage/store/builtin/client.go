@@ -34,7 +34,6 @@ type Client struct {
 	confirmations sync.Map // by a store's name, its last *Confirmation
 
 	expired  atomic.Uint64 // the last Answer.Expired
-	hurry    store.Hurry
 	accepts  *coalesce.Coalescer[[]Submission, []Answer]
 	reads    *coalesce.Coalescer[store.Key, store.Status]
 	archived *coalesce.Coalescer[store.Key, store.Status]
@@ -48,14 +47,15 @@ func NewClient(config *cluster.Config, credentials *rpc.Credentials) *Client {
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &coalesce.Coalescer[[]Submission, []Answer]{
-		Size: codesIn, Count: func(set []Submission) int { return len(set) }, Patience: acceptPatience, Send: c.sendAccepts, Hurry: &c.hurry,
+		Size: codesIn, Count: func(set []Submission) int { return len(set) }, Patience: acceptPatience, Send: c.sendAccepts,
+		Within: func(set []Submission) time.Duration { return set[0].Request.Due.Sub(set[0].Request.Accepted) },
 	}
 	c.reads = &coalesce.Coalescer[store.Key, store.Status]{
 		Size: func(store.Key) int { return 0 },
 		Send: func(ctx context.Context, group []store.Key) (*[]store.Status, error) {
 			return ask(ctx, c, ReadCall, &group, quick)
 		},
-		Hurry: &c.hurry,
+		Within: coalesce.AsUrgent,
 	}
 	c.archived = &coalesce.Coalescer[store.Key, store.Status]{Size: c.reads.Size, Send: c.askArchives}
 	return c

@@ -9,22 +9,28 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// followPause comes between two calls, so that under load each call returns many requests.
-const followPause = 50 * time.Millisecond
+// followEvery is the least time from one page to the next call. It can be short, since a store holds a call until it has news, and
+// the gateways' groups already make that come seldom.
+const followEvery = 4 * time.Millisecond
 
 func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 	var at Cursor
 	var change store.Change
 	var pages [][]store.Request // a Reset is passed on only when it is whole
 	for {
-		asked := time.Now()
-		page, err := ask(ctx, c, FollowCall, &at, PollTime+quick)
+		asked, lane := time.Now(), service.InLine
+		if !at.Begun || at.Listing {
+			lane = service.Ordinary // since its pages are long
+		}
+		page, err := ask(service.WithLane(ctx, lane), c, FollowCall, &at, PollTime+quick)
 		if err != nil {
 			return err
 		}
+		answered := time.Now()
 		if page.Reset {
 			change, pages = store.Change{Reset: true}, nil
 			if change.Batches, err = decodeAll[store.Batch](page.Batches); err != nil {
@@ -46,11 +52,10 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 		if !page.More {
 			change.AsOf = asked.Add(-page.Behind)
 		}
-		c.hurry.Note(accepted)
 		f(change)
 		change, pages = store.Change{}, nil
 		if !page.More {
-			process.Sleep(ctx, c.hurry.Shorten(followPause))
+			process.Sleep(ctx, followEvery-time.Since(answered))
 		}
 	}
 }

@@ -27,7 +27,6 @@ func (c *Client) AcceptAll(ctx context.Context, rs []store.Request, v store.Vers
 		set[i] = Submission{Request: r, Since: v.Since, Unless: r.Unless}
 	}
 	set[0].With = len(set) - 1
-	c.hurry.Note(rs)
 	answers, err := c.accepts.Do(ctx, set)
 	if err != nil {
 		return nil, err

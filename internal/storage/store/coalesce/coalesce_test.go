@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
@@ -165,23 +166,56 @@ func TestFewGroupsQueueAtStoresThatAreSlow(t *testing.T) {
 	})
 }
 
-func TestGroupsStayOpenForLessWhileARequestIsDueSoon(t *testing.T) {
+// The stores are a round trip of 100 ms away, so several groups must be on their way at once.
+func TestAnUrgentCallWaitsForNoEarlierGroup(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for target, open := range map[time.Duration]time.Duration{time.Second / 2: 9 * time.Millisecond, time.Second: 17 * time.Millisecond, 3 * time.Second: 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var groups atomic.Int64
+			c := Coalescer[int, int]{
+				Size: func(int) int { return 0 }, Within: func(int) time.Duration { return target },
+				Send: func(_ context.Context, in []int) (*[]int, error) {
+					groups.Add(1)
+					time.Sleep(roundTrip)
+					return &in, nil
+				},
+			}
+			var calls sync.WaitGroup
+			for i := range 1000 {
+				calls.Go(func() {
+					began := time.Now()
+					if c.Do(t.Context(), i); time.Since(began) > open+roundTrip {
+						t.Errorf("under a target of %v, call %d waited %v", target, i, time.Since(began))
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			if calls.Wait(); groups.Load() > int64(2*time.Second/open) {
+				t.Errorf("under a target of %v, a second's calls went in %d groups", target, groups.Load())
+			}
+		})
+	}
+}
+
+func TestAnInLineCallWaitsForNoOrdinaryOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := Coalescer[int, int]{
-			Size: func(int) int { return 0 }, Hurry: new(store.Hurry),
-			Send: func(_ context.Context, in []int) (*[]int, error) { return &in, nil },
-		}
-		var calls sync.WaitGroup
-		for i := range 100 {
-			calls.Go(func() {
-				began := time.Now()
-				c.Hurry.Note([]store.Request{{Accepted: began, Due: began.Add(time.Second)}})
-				if c.Do(t.Context(), i); time.Since(began) > groupAge/8 {
-					t.Errorf("call %d waited %v", i, time.Since(began))
+			Size: func(int) int { return 0 },
+			Send: func(ctx context.Context, in []int) (*[]int, error) {
+				if service.LaneOf(ctx) == service.Ordinary {
+					<-ctx.Done()
 				}
-			})
-			time.Sleep(10 * time.Millisecond)
+				return &in, nil
+			},
 		}
-		calls.Wait()
+		for i := range 2 * maxFullInFlight * MaxGroup {
+			go c.Do(t.Context(), i)
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(service.WithLane(t.Context(), service.InLine), time.Millisecond)
+		defer cancel()
+		if out, err := c.Do(ctx, -1); out != -1 || err != nil {
+			t.Errorf("it got %d, %v", out, err)
+		}
 	})
 }

@@ -35,7 +35,7 @@ type ledger struct {
 	noted     notedMark
 	queue     queue
 	pace      pace
-	hurry     store.Hurry
+	hurry     hurry
 	tokens    *cache.Cache[string, store.Tokens] // by their version, if they are many
 	copied    *lru.Cache[copiedWork, struct{}]   // by this process; see copies.go
 	moves     *rate.Limiter                      // from a server that fails at once, since each takes new logins

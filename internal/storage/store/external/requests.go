@@ -26,9 +26,10 @@ const acceptPatience = 3 * time.Second
 func newRequests(l *ledger) *requests {
 	s := &requests{ledger: l}
 	s.accepts = &coalesce.Coalescer[[]submission, []store.Status]{
-		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience, Hurry: &l.hurry,
+		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience, OneByOne: true,
+		Within: func(set []submission) time.Duration { return set[0].request.Due.Sub(set[0].request.Accepted) },
 	}
-	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll, Hurry: &l.hurry}
+	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll, OneByOne: true, Within: coalesce.AsUrgent}
 	return s
 }
 

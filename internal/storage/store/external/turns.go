@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/postgres"
 )
 
@@ -80,8 +81,9 @@ type queue struct {
 	waiting []*job
 	served  bool // whether a goroutine is taking jobs
 
-	turns    int            // how many jobs that read and write have been taken
-	lastTurn map[string]int // by their tenant, since the queue was last empty
+	turns      int            // how many jobs that read and write have been taken
+	lastTurn   map[string]int // by their tenant, since the queue was last empty
+	inLineWent bool           // whether the last of them was of the in-line lane
 }
 
 // add reports whether the caller must start a goroutine to take the jobs.
@@ -93,7 +95,8 @@ func (q *queue) add(j *job) (start bool) {
 }
 
 // nextToDecide chooses among the jobs that read and write, of which a transaction has one. The tenants take turns, so that none can hold
-// up the others. Acceptances and segments are no one tenant's, and get every other turn.
+// up the others. Acceptances and segments are no one tenant's, and get every other turn. The in-line lane goes before all those, but
+// never twice running while another job waits.
 func (q *queue) nextToDecide() (next *job) {
 	rank := func(j *job) int {
 		if j.tenant == "" && q.lastTurn[""] < q.turns {
@@ -101,10 +104,18 @@ func (q *queue) nextToDecide() (next *job) {
 		}
 		return q.lastTurn[j.tenant]
 	}
+	var inLine *job
 	for _, j := range q.waiting {
-		if j.stage() == readsAndWrites && j.ctx.Err() == nil && (next == nil || rank(j) < rank(next)) {
+		switch {
+		case j.stage() != readsAndWrites || j.ctx.Err() != nil:
+		case service.LaneOf(j.ctx) == service.InLine:
+			inLine = cmp.Or(inLine, j)
+		case next == nil || rank(j) < rank(next):
 			next = j
 		}
+	}
+	if q.inLineWent = inLine != nil && (next == nil || !q.inLineWent); q.inLineWent {
+		return inLine
 	}
 	if len(q.waiting) == 0 || q.lastTurn == nil {
 		q.lastTurn = map[string]int{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
@@ -15,6 +16,9 @@ import (
 // smallestGroup. On a slow store, a retried call therefore waits its turn, and then finds its requests already
 // recorded rather than proposing them again.
 const acceptingBytes, smallestGroup = 16 << 20, 2 << 20
+
+// A further inLineAcceptingBytes are kept for the in-line lane, whose groups are small and many.
+const inLineAcceptingBytes, smallestInLineGroup = 4 << 20, 128 << 10
 
 // acceptAgain first waits for all that is on its way through the log, which may include the group. Otherwise every
 // store that a client asked would propose it, and stores that had fallen behind would get several times the work.
@@ -54,11 +58,15 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 		if !room {
 			return s.readLatest(ctx, v, keys)
 		}
-		weight := int64(min(max(size, smallestGroup), acceptingBytes))
-		if err := s.accepting.Acquire(ctx, weight); err != nil {
+		weight := max(size, smallestGroup)
+		if service.LaneOf(ctx) == service.InLine {
+			weight = max(size, smallestInLineGroup)
+		}
+		release, err := s.accepting.Take(ctx, weight)
+		if err != nil {
 			return nil, err
 		}
-		defer s.accepting.Release(weight)
+		defer release()
 		for {
 			statuses, err := s.record(ctx, v, keys, group)
 			if statuses != nil || err != nil {

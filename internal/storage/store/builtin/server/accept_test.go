@@ -219,3 +219,34 @@ func TestAStoreThatLagsNeverTellsAFollowerThatItHasHeardAll(t *testing.T) {
 		t.Errorf("it tells of %d of 2 requests, and says that there are no more", len(page.Accepted))
 	}
 }
+
+// The third store can get no copy of a segment that has been committed.
+func TestAFollowerHearsOfARequestWhileItsStoreLacksASegment(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	first, second := request(1, d.version), request(2, d.version)
+	d.acceptAt(0, builtin.Submission{Request: first, Since: d.version.Since})
+	at := callAt(d, 2, builtin.FollowCall, builtin.Cursor{}).Next
+	d.hold(0, 2)
+	d.hold(1, 2)
+	d.hold(2, 0, 1)
+	callAt(d, 0, builtin.FinishCall, results("proof", first))
+	pages := make(chan builtin.Page, 1)
+	go func() {
+		page := builtin.Page{Next: at}
+		for len(page.Accepted) == 0 {
+			page = callAt(d, 2, builtin.FollowCall, page.Next)
+		}
+		pages <- page
+	}()
+	time.Sleep(200 * time.Millisecond) // if the call comes after the request instead, the test passes and shows nothing
+	d.acceptAt(0, builtin.Submission{Request: second, Since: d.version.Since})
+	select {
+	case page := <-pages:
+		if len(page.Accepted) != 1 || len(page.Decided) != 0 {
+			t.Errorf("the page has %d requests and %d outcomes", len(page.Accepted), len(page.Decided))
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("the request waited for the segment")
+	}
+}

@@ -19,6 +19,8 @@ const (
 	maxLag = 1000
 	// maxBehind bounds a builtin.Page's Behind. It covers the last call, which may have been held for the whole of PollTime.
 	maxBehind = builtin.PollTime + 200*time.Millisecond
+	// syncEvery spaces the Syncs that no call waits for. Each costs a round among all the stores.
+	syncEvery = 50 * time.Millisecond
 )
 
 // A lastSync knows a time before which this store has all that was committed.
@@ -30,9 +32,9 @@ type lastSync struct {
 // began returns when the last Sync that succeeded was begun, or the zero time.
 func (l *lastSync) began() time.Time { return *cmp.Or(l.at.Load(), new(time.Time)) }
 
-// renew makes a Sync, unless one is running.
+// renew makes a Sync, unless one is running or has only just been made.
 func (l *lastSync) renew(m *member.Member) {
-	if !l.running.CompareAndSwap(false, true) {
+	if time.Since(l.began()) < syncEvery || !l.running.CompareAndSwap(false, true) {
 		return
 	}
 	defer l.running.Store(false)
@@ -76,7 +78,8 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		}
 		next := &page.Next
 		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
-			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
+			hasOtherNews := len(page.Accepted)+len(page.Decided) > 0
+			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && (hasOtherNews || s.acceptsFirst(ctx, v, *next)) {
 				break // send what is ready, rather than wait for this store's archive
 			}
 			segment, err := s.syncer.Decided(ctx, next.Segment+1)
@@ -91,6 +94,19 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		}
 		return page, nil
 	})
+}
+
+// acceptsFirst waits for the archive to have the segment after a cursor's, or for the state to have a request after the cursor's, and
+// reports whether the request came first. A long segment may take the archive a while, and no in-line request should wait for that.
+func (s *server) acceptsFirst(ctx context.Context, v *voter.Voter, at builtin.Cursor) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		s.syncer.Reach(ctx, at.Segment+1) // if it fails, so does the reading of the segment
+	}()
+	_, err := v.Machine().Await(ctx, func(m state.Meta) bool { return m.Sequence > at.Sequence })
+	return err == nil
 }
 
 // openPage returns the part of a page that comes from the state.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
 	"github.com/sliceproof/sliceproof/internal/node/wallclock"
@@ -58,7 +59,7 @@ type server struct {
 	member  *member.Member
 
 	// accepting bounds the bytes of requests that this store has proposed.
-	accepting  *semaphore.Weighted
+	accepting  *turns.Tokens
 	spotChecks *semaphore.Weighted
 	// finishing has the segments that this store is storing.
 	finishing chain.Chain
@@ -146,7 +147,7 @@ func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
 	}
 	s := &server{
 		name: config.Name, log: log, space: diskspace.NewWatch(config.Data),
-		accepting: semaphore.NewWeighted(acceptingBytes), spotChecks: semaphore.NewWeighted(16),
+		accepting: turns.NewTokens(acceptingBytes, inLineAcceptingBytes), spotChecks: semaphore.NewWeighted(16),
 	}
 	if s.peers, err = peers.Open(config, n.Credentials); err != nil {
 		return nil, err

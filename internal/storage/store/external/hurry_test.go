@@ -1,15 +1,17 @@
-package store
+package external
 
 import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
 func TestTimersAreShortOnlyWhileAnUrgentRequestIsNotYetDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var h Hurry
-		note := func(wait time.Duration) { h.Note([]Request{{Accepted: time.Now(), Due: time.Now().Add(wait)}}) }
+		var h hurry
+		note := func(wait time.Duration) { h.Note([]store.Request{{Accepted: time.Now(), Due: time.Now().Add(wait)}}) }
 		expect := func(want time.Duration) {
 			t.Helper()
 			if got := h.Shorten(200 * time.Millisecond).Round(time.Millisecond); got != want {
