@@ -8,6 +8,7 @@ import (
 	"context"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/caller"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
@@ -39,6 +40,7 @@ type Request struct {
 	Status    store.Status
 	Saturated receipt.Saturations // the inputs that its version clamps
 	Salt      []byte              // if the gateways have added it
+	Lane      service.Lane        // if this call has had it admitted
 	Outcome   api.Outcome         // once it has been awaited
 }
 

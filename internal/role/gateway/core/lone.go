@@ -78,7 +78,7 @@ func (co *Core) submit(c *caller.Caller, r *Request, id string, parse func([]byt
 	if err == nil {
 		s.OwnSalts, s.Sooner = c.OwnSalts, c.Sooner
 		r.Status, r.Saturated, err = co.intake.Submit(c.Context(), s)
-		r.Salt = s.AddedSalt(r.Status)
+		r.Salt, r.Lane = s.AddedSalt(r.Status), s.Lane
 	}
 	return err
 }

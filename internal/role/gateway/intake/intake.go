@@ -63,6 +63,8 @@ type Intake struct {
 
 // A Submission is a request that has been parsed, but not yet checked against any version's card.
 type Submission struct {
+	// Lane is set by Submit, if admission has been asked.
+	Lane service.Lane
 	// Check, if not nil, may refuse the version that a new request would get.
 	Check func(*receipt.Card) *problem.Problem
 	// Crowded says that the tenant has no room for it, so it is busy if it is new.
@@ -275,7 +277,7 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 	recorded := 0
 	for i, s := range all {
 		if err == nil {
-			s.known = statuses[i]
+			s.known, s.Lane = statuses[i], room.Lane()
 		}
 		if s.known.Fresh {
 			recorded++

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -33,6 +34,9 @@ func (h *Handler) Put(c *call.Call) error {
 	err = h.Core.Await(c.Caller, r)
 	if r.Outcome.Status == api.Pending {
 		c.W.Header().Set(api.HeaderAfter, strconv.FormatUint(r.After, 10))
+		if r.Lane == service.InLine {
+			c.W.Header().Set(api.HeaderInLine, "true")
+		}
 	}
 	if err != nil {
 		return err
