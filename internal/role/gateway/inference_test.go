@@ -80,20 +80,32 @@ func (s *watchedStores) Accept(ctx context.Context, r store.Request, v store.Ver
 	return s.Store.Accept(ctx, r, v)
 }
 
-func TestInferDoesNotLookUpAnIDThatItDrew(t *testing.T) {
+func (s *watchedStores) AcceptAll(ctx context.Context, rs []store.Request, v store.Version) ([]store.Status, error) {
+	defer s.accepted(rs[0].Header.Key.ID, s.reads.Load())
+	return s.Store.AcceptAll(ctx, rs, v)
+}
+
+// Each read is a round trip to the stores' leader, and another from there to a majority.
+func TestInferRecordsANewRequestWithoutLookingItUp(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202) // so that it knows the version
-	ids := make(chan string, 1)
-	g.intake.Stores = &watchedStores{Store: h.stores, accepted: func(id string, reads int32) {
-		if reads > 0 {
-			t.Errorf("it made %d reads first", reads)
-		}
-		ids <- id
-	}}
-	waiting := g.begin("POST /v2/models/fraud/infer", claim("1, 2"))
-	h.finish(card, nil, <-ids)
-	(<-waiting).is(200)
+	for _, c := range []struct {
+		body      string
+		reads     int32 // to learn whether the call was divided into rows before
+		otherRows []string
+	}{{body: claim("1, 2")}, {body: rowsCall("one", 1, "[1, 2]")}, {rowsCall("b", 3, "[1, 2, 3, 4, 5, 6]"), 2, []string{"b.1", "b.2"}}} {
+		ids := make(chan string, 1)
+		g.intake.Stores = &watchedStores{Store: h.stores, accepted: func(id string, reads int32) {
+			if reads > c.reads {
+				t.Errorf("it made %d reads before it recorded %s", reads, id)
+			}
+			ids <- id
+		}}
+		waiting := g.begin("POST /v2/models/fraud/infer", c.body)
+		h.finish(card, nil, append(c.otherRows, <-ids)...)
+		(<-waiting).is(200)
+	}
 }
 
 func TestInferRefusals(t *testing.T) {
@@ -177,6 +189,9 @@ func TestOneInferIDIsNotTakenByACallOfOneRowAndOneOfSeveral(t *testing.T) {
 	until(func() bool {
 		return g.call(alice, "GET /v1/requests/a", "").code != 404 && g.call(alice, "GET /v1/requests/b.1", "").code != 404
 	})
+	g.call(alice, infer, several("a")).is(409)
+	g.call(alice, infer, one("b")).is(409)
+	h.network.busy.Store(true)
 	g.call(alice, infer, several("a")).is(409)
 	g.call(alice, infer, one("b")).is(409)
 	g.call(alice, "GET /v1/requests/a.0", "").is(404)

@@ -88,6 +88,21 @@ func (s overtakenStores) Read(ctx context.Context, key store.Key) (store.Status,
 	return status, err
 }
 
+// forestalledStores let something happen just before the first call that would record several rows.
+type forestalledStores struct {
+	store.Store
+	first func()
+}
+
+func forestalled(stores store.Store, first func()) store.Store {
+	return forestalledStores{stores, sync.OnceFunc(first)}
+}
+
+func (s forestalledStores) AcceptAll(ctx context.Context, rs []store.Request, version store.Version) ([]store.Status, error) {
+	s.first()
+	return s.Store.AcceptAll(ctx, rs, version)
+}
+
 // The first attempt may still be on its way to the stores, through another gateway, when the second looks for it.
 func TestACallThatIsOvertakenByItselfAndASwitchIsNotScoredTwice(t *testing.T) {
 	h := newHarness(t)
@@ -153,7 +168,7 @@ func TestRowsThatStandAreNotCalledTooMany(t *testing.T) {
 func TestEveryRowIsCheckedByTheVersionThatIsGivenRoom(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
-	g.intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.intake.Stores = forestalled(h.stores, func() { h.activatePorts(integers, nil) })
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4.5]")).is(400, "row 1")
 	h.noneRecorded("a.0", "a.1")
 }
@@ -213,7 +228,9 @@ func TestAPanicInOneRowEndsOnlyItsCall(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)
 	g.intake.Stores = panickingStores{h.stores}
+	h.network.busy.Store(true) // so that the rows are looked up
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(503)
+	h.network.busy.Store(false)
 	g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202)
 }
 
@@ -280,7 +297,7 @@ func TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded(t *testing.T) {
 func TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll(t *testing.T) {
 	h := newHarness(t)
 	g, named := h.start(), h.activate(2)
-	g.intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.intake.Stores = forestalled(h.stores, func() { h.activatePorts(integers, nil) })
 	g.call(alice, inferVersion(named), rowsCall("a", 2, "[1, 2, 3, 4]")).is(404)
 	h.noneRecorded("a.0", "a.1")
 	if spent := h.network.spent.Load(); spent != 0 {
@@ -291,12 +308,12 @@ func TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll(t *testing.T) {
 func TestARowThatIsTakenAfterItWasLookedUp(t *testing.T) {
 	h := newHarness(t)
 	g, other, card := h.start(), h.start(), h.activate(2)
-	g.intake.Stores = overtaken(h.stores, "a.1", func() { other.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202) })
+	g.intake.Stores = forestalled(h.stores, func() { other.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202) })
 	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 1")
 	h.noneRecorded("a.0", "a.2")
 
 	g = h.start()
-	twin := overtaken(h.stores, "b.1", func() { other.call(alice, "PUT /v1/requests/b.1", claim("3, 4")).is(202) })
+	twin := forestalled(h.stores, func() { other.call(alice, "PUT /v1/requests/b.1", claim("3, 4")).is(202) })
 	g.intake.Stores = afterAccepting{twin, "b.0", func() error { h.finish(card, nil, "b.0", "b.1", "b.2"); return nil }}
 	g.call(alice, inferFraud, rowsCall("b", 3, "[1, 2, 3, 4, 5, 6]")).is(200)
 }

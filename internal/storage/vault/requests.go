@@ -50,6 +50,9 @@ func (v *Vault) tryAccept(ctx context.Context, rs []store.Request, record record
 		} else if slices.ContainsFunc(old, store.Status.Known) {
 			return readAll(ctx, rs, v.Read)
 		}
+		if statuses, err := v.refuseForPlainRival(ctx, rs); statuses != nil || err != nil {
+			return statuses, err
+		}
 	}
 	if ring, err = v.WritingRing(ctx); err != nil {
 		return nil, err
@@ -81,6 +84,26 @@ func (v *Vault) tryAccept(ctx context.Context, rs []store.Request, record record
 		statuses[i].Fresh = fresh && statuses[i].Header == rs[i].Header
 	}
 	return statuses, err
+}
+
+// refuseForPlainRival answers as the stores would if a request's Unless is known in the clear, since they look only for its hash.
+// Otherwise it returns nothing.
+func (v *Vault) refuseForPlainRival(ctx context.Context, rs []store.Request) ([]store.Status, error) {
+	for _, r := range rs {
+		if r.Unless == (store.Key{}) {
+			continue
+		}
+		if rival, err := v.Store.Read(ctx, r.Unless); err != nil {
+			return nil, err
+		} else if !rival.Known() {
+			continue
+		}
+		if statuses, err := readAll(ctx, rs, v.Read); err != nil || slices.ContainsFunc(statuses, store.Status.Known) {
+			return statuses, err
+		}
+		return nil, store.ErrSwitched
+	}
+	return nil, nil
 }
 
 // readAll reads side by side, so that the stores' client makes few calls of it.

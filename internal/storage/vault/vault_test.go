@@ -119,6 +119,20 @@ func TestTheFirstRingKnowsOfPlainOutcomes(t *testing.T) {
 	}
 }
 
+func TestARivalThatIsKnownInTheClearRefusesOnlyANewRequest(t *testing.T) {
+	ctx, below, version := start(t)
+	v, old, known, fresh := New(firstRelease{below}, NoMaster), storetest.Request(0, version), storetest.Request(1, version), storetest.Request(2, version)
+	must(v.Accept(ctx, known, version))
+	must(below.Accept(ctx, old, version))
+	known.Unless, fresh.Unless = old.Header.Key, old.Header.Key
+	if status, err := v.Accept(ctx, known, version); err != nil || status.State != store.Open {
+		t.Errorf("a known request got %v, %v", status.State, err)
+	}
+	if _, err := v.Accept(ctx, fresh, version); !errors.Is(err, store.ErrSwitched) {
+		t.Errorf("a new request got %v", err)
+	}
+}
+
 // keyless is storage that has lost its keyring.
 type keyless struct{ store.Store }
 

@@ -86,9 +86,10 @@ type Submission struct {
 	// rival is the ID that a call of the other number of rows would take. The stores record s only if that is free.
 	rival store.Key
 
-	// A row of several is looked up before any of them is recorded.
-	known store.Status
-	label string // such as "row 1"
+	// A row of several is looked up before its call is refused.
+	known    store.Status
+	label    string // such as "row 1"
+	seemsNew bool   // whether the first row of its call has just been found to be absent
 
 	// saturated is what the version quantizedBy clamps.
 	quantizedBy store.Digest
@@ -130,6 +131,9 @@ func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, rece
 	ctx, cancel := in.patiently(ctx)
 	defer cancel()
 	status, err := in.accept(ctx, s)
+	if _, refused := errors.AsType[*problem.Problem](err); refused && err != errConflict && s.rival != (store.Key{}) {
+		err = cmp.Or(in.refuseIfRows(ctx, s), err) // since a conflict comes before any other refusal
+	}
 	if err == nil && !s.matches(status) {
 		err = errConflict
 	}

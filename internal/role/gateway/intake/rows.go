@@ -18,7 +18,7 @@ import (
 func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, outputs int, _ error) {
 	n := leadingDimension(s.request)
 	if n < 2 {
-		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
+		return s.asOneRequest(), 0, nil
 	}
 	s.rows = n
 	if s.Crowded {
@@ -29,7 +29,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		return nil, 0, err
 	}
 	if card == nil || !TakesRows(card) {
-		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
+		return s.asOneRequest(), 0, nil
 	}
 	outputs = limit.ReasonValues(card.Reasons())
 	for _, p := range card.Outputs {
@@ -55,7 +55,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		if err := receipt.CheckID(r.request.ID); err != nil {
 			return nil, 0, problem.Malformed(fmt.Errorf("row %d: %w", i, err))
 		}
-		rows = append(rows, r)
+		r.seemsNew, rows = s.seemsNew, append(rows, r)
 	}
 	s.request = nil
 	return rows, outputs, nil
@@ -74,10 +74,18 @@ func TakesRows(card *receipt.Card) bool {
 	return !slices.ContainsFunc(card.Inputs, func(p receipt.Port) bool { return len(p.Shape) == 0 || p.Shape[0] != 1 })
 }
 
-// refuseIfRows refuses a new call of one request if its ID was that of a call of several rows. Otherwise it sets the
-// request's rival, since such a call may be on its way.
+// asOneRequest has the stores record s only if no call of several rows has taken its ID. So the usual call needs no read first.
+func (s *Submission) asOneRequest() []*Submission {
+	if !s.Drawn {
+		s.rival = rowKey(s.header.Key, 0)
+	}
+	return []*Submission{s}
+}
+
+// refuseIfRows refuses a new call of one request if its ID was that of a call of several rows. Otherwise it leaves the
+// request's rival at a row that is free, since a PUT may have taken the first.
 func (in *Intake) refuseIfRows(ctx context.Context, s *Submission) error {
-	if _, released := in.Released(s.header.Key); released || s.Crowded || s.Drawn {
+	if _, released := in.Released(s.header.Key); released || s.Crowded {
 		return nil
 	}
 	// A known ID is answered first, since only a quorum can say that a row is absent.
@@ -142,6 +150,7 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Car
 			return nil, false, err
 		}
 		known := first.State != store.Absent
+		s.seemsNew = !known
 		if resent = known && firstRow.matches(first); !resent {
 			whole, err := in.Stores.Read(ctx, s.header.Key)
 			if err == nil && whole.Known() && !s.matches(whole) {

@@ -49,9 +49,15 @@ func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission,
 func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) error {
 	name, isKnown := rows[0].header.ModelName, func(s *Submission) bool { return s.known.Known() }
 	version, start := in.Catalog.Guess(name, rows[0].header.Key.Tenant), time.Now()
-	for {
-		if err := EachRow(len(rows), func(i int) error { return in.lookUp(ctx, rows[i], checkKnown) }); err != nil {
-			return err
+	lookUpAll := func() error {
+		return EachRow(len(rows), func(i int) error { return in.lookUp(ctx, rows[i], checkKnown) })
+	}
+	// The stores record the rows only if all are new. So a call that seems new is tried first, and looked up only if that fails.
+	for lookFirst := !rows[0].seemsNew; ; lookFirst = true {
+		if lookFirst {
+			if err := lookUpAll(); err != nil {
+				return err
+			}
 		}
 		fresh := slices.DeleteFunc(slices.Clone(rows), isKnown)
 		if len(fresh) == 0 {
@@ -61,6 +67,13 @@ func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission,
 		err := in.checkOutputs(ctx, version, rows)
 		if err == nil {
 			err = in.record(ctx, version, fresh...)
+		}
+		if err != nil && !lookFirst && !errors.Is(err, store.ErrUnavailable) {
+			if err := lookUpAll(); err != nil {
+				return err
+			} else if slices.ContainsFunc(rows, isKnown) {
+				continue
+			}
 		}
 		if errors.Is(err, store.ErrSwitched) {
 			err = cmp.Or(in.refuseIfOne(ctx, fresh[0]), err)
