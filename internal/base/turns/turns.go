@@ -49,6 +49,8 @@ type Caller struct {
 	Handshake bool
 	// NewestFirst reverses the caller's queue. In a flood some then wait for ever, but the others hardly at all.
 	NewestFirst bool
+	// Live work passes the same caller's other work, in every other turn. Both are charged to one account, so no other caller waits longer.
+	Live bool
 }
 
 // Strangers is how many shares the strangers are divided into. Each address belongs to one of them.
@@ -70,8 +72,20 @@ func StrangerAt(addr net.Addr) uint8 {
 }
 
 type account struct {
-	spent   time.Duration // beyond its shares of the rounds that have ended
-	waiting list.List     // of *turn
+	spent       time.Duration // beyond its shares of the rounds that have ended
+	live, other list.List     // of the *turn that wait
+	liveWent    bool          // whether the last turn that had waited was live
+}
+
+func (a *account) waits() bool { return a.live.Len()+a.other.Len() > 0 }
+
+// next removes the turn that is next. One must be waiting.
+func (a *account) next() *turn {
+	waiting := &a.other
+	if a.liveWent = a.live.Len() > 0 && (!a.liveWent || a.other.Len() == 0); a.liveWent {
+		waiting = &a.live
+	}
+	return waiting.Remove(waiting.Front()).(*turn)
 }
 
 type turn struct {
@@ -90,14 +104,18 @@ func (q *Queue) Charge(who Caller, cost time.Duration) {
 func (q *Queue) Take(who Caller, cost time.Duration, cancel <-chan struct{}) bool {
 	q.mu.Lock()
 	a := q.account(who)
-	if a.waiting.Len() == 0 && a.spent < q.shares().of(who) {
+	if !a.waits() && a.spent < q.shares().of(who) {
 		a.spent += cost
 		q.mu.Unlock()
 		return true
 	}
-	mine, push := &turn{cost, make(chan struct{})}, a.waiting.PushBack
+	waiting := &a.other
+	if who.Live {
+		waiting = &a.live
+	}
+	mine, push := &turn{cost, make(chan struct{})}, waiting.PushBack
 	if who.NewestFirst {
-		push = a.waiting.PushFront
+		push = waiting.PushFront
 	}
 	place := push(mine)
 	q.mu.Unlock()
@@ -107,7 +125,7 @@ func (q *Queue) Take(who Caller, cost time.Duration, cancel <-chan struct{}) boo
 	case <-cancel:
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		a.waiting.Remove(place) // which does nothing if its turn has come meanwhile
+		waiting.Remove(place) // which does nothing if its turn has come meanwhile
 		return false
 	}
 }
@@ -121,6 +139,7 @@ func (q *Queue) account(who Caller) *account {
 	if q.accounts == nil {
 		q.accounts = map[Caller]*account{}
 	}
+	who.Live = false
 	a := q.accounts[who]
 	if a == nil {
 		a = new(account)
@@ -169,7 +188,7 @@ func (q *Queue) extra(shares shares) time.Duration {
 		if unused -= used; who.Tenant == "" {
 			strangers += used
 		}
-		if who.Handshake && a.waiting.Len() > 0 {
+		if who.Handshake && a.waits() {
 			queues++
 		}
 	}
@@ -188,15 +207,15 @@ func (q *Queue) round() bool {
 	for who, a := range q.accounts {
 		share := shares.of(who)
 		a.spent = max(a.spent-share, 0)
-		if who.Handshake && a.waiting.Len() > 0 {
+		if who.Handshake && a.waits() {
 			a.spent -= extra
 		}
-		for a.spent < share && a.waiting.Len() > 0 {
-			next := a.waiting.Remove(a.waiting.Front()).(*turn)
+		for a.spent < share && a.waits() {
+			next := a.next()
 			a.spent += next.cost
 			close(next.begin)
 		}
-		if a.spent == 0 && a.waiting.Len() == 0 {
+		if a.spent == 0 && !a.waits() {
 			delete(q.accounts, who)
 			if who.known() {
 				q.known--

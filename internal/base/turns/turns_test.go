@@ -144,3 +144,18 @@ func TestAFloodFromEverywhereDoesNotThinTheShareOfATenantsAddresses(t *testing.T
 		r.expect("in two rounds", known, 100)
 	})
 }
+
+func TestLiveWorkPassesOnlyItsOwnCallersOtherWork(t *testing.T) {
+	withRig(t, func(r *rig) {
+		flood, bob := r.ask(Caller{Tenant: "alice"}, 1000), r.ask(Caller{Tenant: "bob"}, 1000)
+		live := r.ask(Caller{Tenant: "alice", Live: true}, 1000)
+		r.endRounds(2) // in which Alice pays for the whole round that she had alone
+		flood.Store(0)
+		bob.Store(0)
+		live.Store(0)
+		r.endRounds(1)
+		r.expect("her live work", live, 25)
+		r.expect("her other work", flood, 25)
+		r.expect("Bob's", bob, 50)
+	})
+}

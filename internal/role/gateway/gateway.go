@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/base/starvation"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/node/wallclock"
@@ -76,6 +77,7 @@ type gateway struct {
 	issuers     *issuers.Verifier
 	rates       *rates.Limiter
 	refused     holdoff.Schedule
+	starvation  starvation.Meter
 	resources   *caller.Resources
 	intake      *intake.Intake
 	results     *results.Reader
@@ -120,6 +122,7 @@ func newGateway(
 	g.tokens, g.resources.Lease = g.lease.Tokens, g.lease.Check
 	g.tokens.Now, g.issuers = clock.Now, issuers.New(g.tokens, log)
 	stores.Leased = g.tokens.All
+	g.resources.Starved = g.starved
 	g.divideBudget()
 
 	versions := catalog.New(stores)
@@ -149,7 +152,7 @@ func newGateway(
 	g.handlers = handlers{
 		requests:  &requests.Handler{Core: shared, Results: g.results, Log: signed, Warn: g.log.warnSometimes},
 		jobs:      &jobs.Handler{Core: shared, Results: g.results, Log: signed, Stores: stores},
-		inference: &inference.Handler{Core: shared, Ready: state.Ready, Leased: g.lease.Held},
+		inference: &inference.Handler{Core: shared, Ready: state.Ready, Leased: g.lease.Held, Starved: g.starved},
 		log:       transparent,
 		models: models.New(models.Config{
 			Stores: stores, Catalog: versions, Provers: network, Lease: g.lease, Log: log, Stopping: g.stopped,

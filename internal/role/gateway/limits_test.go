@@ -20,6 +20,7 @@ func (f *front) exhaust(tenant string, p quota.Priority) *quota.Charge {
 	// A call is charged until its answer has been written, which is after we can read it.
 	until(func() bool { return f.resources.Calls.Load()+f.resources.Waits.Load() == 0 })
 	charge := f.resources.Budget.Charge(tenant)
+	charge.Live = true // as a submission is, unless it says otherwise
 	for n := limit.TenantBytes; n > 0; n /= 2 {
 		for charge.Grow(n, p) {
 		}

@@ -329,6 +329,7 @@ func (g *gateway) newCall(w http.ResponseWriter, r *http.Request) *call.Call {
 	shown, holder := g.issuers.Examine(r.Context(), tokens.Bearer(r), func(cost time.Duration) { edge.TakeTurn(r, "", cost) })
 	c := call.New(w, r, g.resources, func(*http.Request) string { return holder() })
 	c.Credential = shown
+	c.SetLive(edge.SeemsLive(r))
 	return c
 }
 

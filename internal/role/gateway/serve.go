@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -33,6 +34,10 @@ func (g *gateway) serve(stopping, life context.Context, l net.Listener, secure *
 	background.Go(func() { g.keepAddresses(ctx, keepAddresses) })
 	background.Go(func() { g.stores.Watch(ctx) })
 	background.Go(func() { g.runStopwatch(ctx) })
+	// A timer's goroutine is run ahead of all others, so the meter also yields, and waits as a call does.
+	background.Go(func() {
+		g.starvation.Watch(ctx, runtime.Gosched, func() { g.log.Warn("this gateway is short of processor time") })
+	})
 	background.Go(func() { g.outcomes.Run(ctx, g.vault, g.log.Logger) })
 	background.Go(func() { g.results.Follow(ctx) })
 
@@ -72,6 +77,8 @@ func (g *gateway) keepAddresses(ctx context.Context, keep func(context.Context, 
 	case <-time.After(daemon.LastWordTime):
 	}
 }
+
+func (g *gateway) starved() bool { return g.starvation.Starved(time.Now()) }
 
 // holder returns the holder of r's token, or "" unless that is known to be valid.
 func (g *gateway) holder(r *http.Request) string {

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
 )
@@ -55,12 +57,26 @@ func (c *Caller) Unpaid() bool { return c.endUnpaid != nil }
 // CountPut counts the call among the PUTs that the gateway is working on, until done is called. If the tenant has too
 // many, the body is thrown away and the error is ErrCrowded.
 func (c *Caller) CountPut() (done func(), _ error) {
-	charge := c.resources.Puts.Charge(c.Tenant)
-	if c.Unpaid() || !charge.Grow(1, quota.Brief) {
+	if c.Unpaid() || !c.put.Grow(1, c.putPriority()) {
 		c.body.DiscardBody()
 		return nil, ErrCrowded
 	}
-	return charge.Release, nil
+	return c.put.Release, nil
+}
+
+func (c *Caller) putPriority() quota.Priority {
+	switch {
+	case c.live:
+		return quota.Brief
+	case c.resources.Starved():
+		return quota.Shed
+	}
+	return quota.Submission
+}
+
+// CountJob is CountPut for a job's upload, which counts only while the gateway is starved. Without room a new job is to be refused.
+func (c *Caller) CountJob() (done func(), hasRoom bool) {
+	return c.put.Release, !c.resources.Starved() || c.put.Grow(limit.PutsPerJob, quota.Shed)
 }
 
 // Inflate calls inflate once the tenant has no other body being inflated, whose length says nothing of what it costs.
@@ -84,17 +100,33 @@ func (c *Caller) ReadSubmission() ([]byte, error) { return c.body.ReadBody(quota
 // a core a quarter of a second, and become megabytes of values. Meanwhile the tenant is charged for the most that
 // it could become, and parse should resize BodyCharge to what it did become.
 func (c *Caller) Parse(body []byte, parse func(body []byte) error) error {
-	return c.resources.submissions.Do(c.ctx, c.Tenant, func() error {
-		size := len(body) * limit.ParsedPerByte
-		if !c.BodyCharge.Resize(size, quota.Submission) {
-			if err := c.resources.ParseBytes.Acquire(c.ctx, int64(size)); err != nil {
-				return err
-			}
-			defer c.resources.ParseBytes.Release(int64(size))
-		}
-		if err := c.CheckToken(); err != nil {
+	release, err := c.awaitParser()
+	if err != nil {
+		return err
+	}
+	defer release()
+	size := len(body) * limit.ParsedPerByte
+	if !c.BodyCharge.Resize(size, quota.Submission) {
+		if err := c.resources.ParseBytes.Acquire(c.ctx, int64(size)); err != nil {
 			return err
 		}
-		return parse(body)
-	})
+		defer c.resources.ParseBytes.Release(int64(size))
+	}
+	if err := c.CheckToken(); err != nil {
+		return err
+	}
+	return parse(body)
+}
+
+// awaitParser lets a live call go before its tenant's others, as in-line work does. Admission has yet to say whether it is in line.
+func (c *Caller) awaitParser() (release func(), _ error) {
+	parser, known := c.resources.parsers.Load(c.Tenant)
+	if !known {
+		parser, _ = c.resources.parsers.LoadOrStore(c.Tenant, turns.NewTokens(1, 0))
+	}
+	lane := service.Ordinary
+	if c.live {
+		lane = service.InLine
+	}
+	return parser.(*turns.Tokens).Take(service.WithLane(c.ctx, lane), 1)
 }

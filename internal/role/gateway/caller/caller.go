@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
@@ -45,6 +46,8 @@ type Caller struct {
 	// The tenant is charged for the call until it ends, and for its body only until that has been dealt with.
 	Charge, BodyCharge quota.Charge
 
+	live      bool         // see SetLive
+	put       quota.Charge // of the Puts
 	ctx       context.Context
 	body      Body
 	resources *Resources
@@ -60,12 +63,30 @@ func New(ctx context.Context, resources *Resources, holder func() string, body B
 	tenant := holder()
 	return &Caller{
 		Tenant: tenant, ctx: ctx, body: body, resources: resources, holder: holder,
-		Charge: resources.Budget.Charge(tenant), BodyCharge: resources.Budget.Charge(tenant),
+		Charge: resources.Budget.Charge(tenant), BodyCharge: resources.Budget.Charge(tenant), put: resources.Puts.Charge(tenant),
 	}
 }
 
 // Role returns "" without a valid token.
 func (c *Caller) Role() api.Role { return tokens.RoleOf(c.Tenant) }
+
+// SetLive says whether the call is for live work. Such a call passes its own tenant's others, and is the last to find no room.
+func (c *Caller) SetLive(live bool) { c.live, c.Charge.Live, c.BodyCharge.Live = live, live, live }
+
+// NoteClass takes the class that a submission's body names, if any, which overrules what its head said. A call that is not live after
+// all loses its wait, or gets ErrCrowded, if only a live one had room.
+func (c *Caller) NoteClass(name string) error {
+	if class, _ := service.Parse(name); class == service.Live || !c.live {
+		return nil
+	}
+	if c.SetLive(false); !c.Charge.Fits(quota.Lasting) {
+		c.Wait = 0
+	}
+	if c.IsPut && !c.put.Fits(c.putPriority()) {
+		return ErrCrowded
+	}
+	return nil
+}
 
 // Context ends when the caller leaves.
 func (c *Caller) Context() context.Context { return c.ctx }
@@ -99,6 +120,7 @@ func (c *Caller) Admit(wait time.Duration, headBytes int) error {
 func (c *Caller) Release() {
 	c.Charge.Release()
 	c.BodyCharge.Release()
+	c.put.Release()
 	if c.counted != nil {
 		c.counted.Add(-1)
 	}

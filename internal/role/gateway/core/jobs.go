@@ -50,7 +50,10 @@ func (co *Core) SubmitJob(c *caller.Caller, j *Job) (_ *store.JobStatus, err err
 		return nil, err
 	}
 	j.Charge, j.Parsing, j.CheckToken = &c.BodyCharge, c.Parsing(), c.CheckToken
+	done, hasRoom := c.CountJob()
+	j.Crowded = !hasRoom
 	job, err := shown(co.intake.SubmitJob(c.Context(), j))
+	done()
 	if c.BodyCharge.Release(); err != nil || c.Wait == 0 {
 		return job, err
 	}

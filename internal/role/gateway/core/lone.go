@@ -39,12 +39,12 @@ func (co *Core) Submit(c *caller.Caller, id string, parse func(body []byte) (*re
 	if err != nil {
 		return nil, err
 	}
-	r := &Lone{until: time.Now().Add(c.Wait)}
+	r, began := new(Lone), time.Now()
 	// The cursor is taken before the request is found to be open, so that no outcome falls in between.
 	r.After, r.located = co.results.Cursor()
 
 	err = co.submit(c, &r.Request, id, parse)
-	if errors.Is(err, caller.ErrCrowded) {
+	if r.until = began.Add(c.Wait); errors.Is(err, caller.ErrCrowded) {
 		err = co.intake.RefuseUnread(c.Context(), key, err)
 	}
 	return r, err
@@ -61,14 +61,21 @@ func (co *Core) submit(c *caller.Caller, r *Request, id string, parse func([]byt
 	if err != nil {
 		return err
 	}
+	outline := intake.Glance(id, body)
+	if err := c.NoteClass(outline.Class); err != nil {
+		return err
+	}
 	if co.intake.Flooded() {
-		if err := co.intake.RefuseEarly(c.Context(), c.Tenant, intake.Glance(id, body)); err != nil {
+		if err := co.intake.RefuseEarly(c.Context(), c.Tenant, outline); err != nil {
 			return err
 		}
 	}
 	var s *intake.Submission
 	err = c.Parse(body, func(body []byte) error {
 		request, err := parse(body)
+		if err == nil {
+			err = c.NoteClass(request.ServiceClass)
+		}
 		if err == nil {
 			request.ID = id
 			s = intake.NewSubmission(c.Tenant, request, &c.BodyCharge)

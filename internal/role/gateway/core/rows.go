@@ -73,6 +73,9 @@ func (co *Core) divide(c *caller.Caller, rows *Rows, format Format) ([]*intake.S
 		return nil, err
 	}
 	body, err := c.ReadSubmission()
+	if err == nil {
+		err = c.NoteClass(intake.Glance("", body).Class)
+	}
 	if err == nil && co.intake.Flooded() {
 		err = co.refuseEarly(c, body, format)
 	}
@@ -83,6 +86,9 @@ func (co *Core) divide(c *caller.Caller, rows *Rows, format Format) ([]*intake.S
 	var kept int
 	err = c.Parse(body, func(body []byte) error {
 		t, err := format.Parse(body)
+		if err == nil {
+			err = c.NoteClass(t.ServiceClass)
+		}
 		if err == nil {
 			drawn := t.ID == ""
 			t.ID = cmp.Or(t.ID, rand.Text())

@@ -6,9 +6,12 @@ package edge
 import (
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 )
@@ -19,7 +22,7 @@ func (c *conn) take(who turns.Caller, cost time.Duration, cancel <-chan struct{}
 	return c.l.turns.Take(who, cost, cancel)
 }
 
-// A pacedSocket lies below TLS. Its bytes take the turns of the last tenant that called on it, or else of its address.
+// A pacedSocket lies below TLS. Its bytes take turns as the last tenant's call on it did, or else of its address.
 type pacedSocket struct {
 	net.Conn
 	c         *conn
@@ -65,9 +68,19 @@ func (s *pacedSocket) Write(p []byte) (int, error) {
 
 func (s *pacedSocket) CloseWrite() error { return closeWrite(s.Conn) }
 
+// SeemsLive reports whether a call is for live work, as far as its head shows. A lone submission is live unless it says otherwise.
+// The answer rests on the caller's word, so it may only order that tenant's own calls.
+func SeemsLive(r *http.Request) bool {
+	if class := r.Header.Get(api.HeaderClass); class != "" {
+		return class == service.Live.String() && !strings.HasPrefix(r.URL.Path, "/v1/jobs")
+	}
+	isInfer := strings.HasSuffix(r.URL.Path, "/infer") || strings.HasSuffix(r.URL.Path, "/ModelInfer")
+	return isInfer || r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, "/v1/requests/")
+}
+
 // TakeTurn waits until a tenant, or with "" a stranger, may do more work for r. If r has been given up, the work is owed.
 func TakeTurn(r *http.Request, tenant string, cost time.Duration) {
-	who, c := turns.Caller{Tenant: tenant}, connOf(r)
+	who, c := turns.Caller{Tenant: tenant, Live: tenant != "" && SeemsLive(r)}, connOf(r)
 	if c != nil && tenant == "" {
 		who.Stranger = c.share
 	}
@@ -85,6 +98,7 @@ func inTurn(h http.Handler, holder func(*http.Request) string) http.Handler {
 		if who.Tenant == "" {
 			who.Stranger = c.share
 		} else {
+			who.Live = SeemsLive(r)
 			c.adopt(who.Tenant, w, r)
 			if before := c.caller.Swap(&who); before.Tenant == "" {
 				c.l.known.note(hostOf(c.socket.RemoteAddr()), who.Tenant)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/node/release"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/core"
@@ -24,6 +25,8 @@ type Handler struct {
 	Ready func(context.Context) bool
 	// Leased reports whether the gateway has its lease. It never waits.
 	Leased func() bool
+	// Starved reports whether it is short of processor time.
+	Starved func() bool
 }
 
 // ServerMetadata names the server and its extensions.
@@ -42,6 +45,9 @@ func (h *Handler) ServerLive(c *call.Call) error {
 func (h *Handler) Pulse(c *call.Call) error {
 	if !h.Leased() {
 		return problem.New(problem.Unavailable, "this gateway has no lease")
+	}
+	if h.Starved() {
+		c.W.Header().Set(api.HeaderStarved, "true")
 	}
 	return h.ServerLive(c)
 }

@@ -25,6 +25,7 @@ import (
 var (
 	errJobConflict = problem.New(problem.Conflict,
 		"that job was accepted with other lines or another model name; the first job stands").WithCode("id_conflict")
+	errStarved  = problem.Busy("this gateway is short of processor time; send the job to another", 0)
 	errSwitched = problem.Busy("the model's active version changed while the job was being sent", 0)
 )
 
@@ -37,6 +38,7 @@ type Job struct {
 	Commitments []receipt.Digest
 	More        bool // as api.HeaderMore says
 	OwnSalts    bool // as in a Submission
+	Crowded     bool // whether it is busy if it is new
 
 	Body io.Reader
 	// Parse reads one line, and must not keep it.
@@ -88,6 +90,9 @@ func (in *Intake) SubmitJob(ctx context.Context, j *Job) (status *store.JobStatu
 		version := catalog.Active.For(j.ModelName, j.Key.Tenant)
 		if u.card, err = in.cardFor(soon, j.Key.Tenant, j.ModelName, j.Commitments, version); err != nil {
 			return nil, err
+		}
+		if j.Crowded {
+			return nil, errStarved
 		}
 		status, err = u.record(ctx, version)
 	default:

@@ -136,6 +136,10 @@ func (r *Reader[T]) parse(ctx context.Context, w *work[T]) {
 		return
 	}
 	defer r.Parsing.Release(size)
+	limit.OnBulkCore(func() { r.parseLines(w) })
+}
+
+func (r *Reader[T]) parseLines(w *work[T]) {
 	w.parsed = make([]T, 0, len(w.lines))
 	for _, line := range w.lines {
 		parsed, err := r.Parse(w.text[line.start:line.end])

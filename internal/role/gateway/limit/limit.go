@@ -115,6 +115,9 @@ const (
 // a queue that outlasts StoreTime, and all the work that went into a call that times out is lost.
 const PutsPerCore = 1024
 
+// PutsPerJob is how many PUTs an upload counts for at a starved gateway, which then takes one job for each core.
+const PutsPerJob = PutsPerCore / 16
+
 // StoreTime is how long a caller is kept waiting for the stores before a 503. It outlasts an election among them.
 const StoreTime = 8 * time.Second
 

@@ -9,10 +9,11 @@ import "sync"
 
 // A Priority is how many eighths of the budget a kind of charge may fill. Longer-lasting charges are refused
 // first. So a tenant's waits leave room for its submissions, and its submissions leave room for the brief calls
-// that answer busy.
+// that answer busy. A live charge may also fill half of the rest, so live work is refused after all other.
 type Priority int
 
 const (
+	Shed       Priority = 1 // a submission that is not live, while the gateway is starved
 	Lasting    Priority = 5 // a connection, or a wait for an outcome
 	Submission Priority = 6 // a submission's body, and what it is parsed into
 	Brief      Priority = 8 // a call, or an answer with many receipts
@@ -85,16 +86,20 @@ func (b *Budget) borrowedAfter(tenant string, n int) int {
 	return b.borrowed - max(held-b.reserve, 0) + max(held+n-b.reserve, 0)
 }
 
-// hasRoom needs the lock.
-func (b *Budget) hasRoom(tenant string, n int, p Priority) bool {
-	held := b.held[tenant] + n
+// hasRoom needs the budget's lock.
+func (c *Charge) hasRoom(n int, p Priority) bool {
+	b, sixteenths := c.budget, 2*int(p)
+	if c.Live {
+		sixteenths = int(p + Brief)
+	}
+	held := b.held[c.tenant] + n
 	switch {
-	case held <= b.reserve*int(p)/8:
+	case held <= b.reserve*sixteenths/16:
 		return true
-	case b.spare && held-b.reserve > b.common/32*(12+int(p)):
+	case b.spare && held-b.reserve > b.common/64*(24+sixteenths):
 		return false
 	}
-	return b.borrowedAfter(tenant, n) <= b.common*int(p)/8
+	return b.borrowedAfter(c.tenant, n) <= b.common*sixteenths/16
 }
 
 // add needs the lock.
@@ -106,6 +111,8 @@ func (b *Budget) add(tenant string, n int) {
 
 // A Charge is some of one tenant's bytes. It is not safe for concurrent use.
 type Charge struct {
+	Live bool
+
 	budget *Budget
 	tenant string
 	bytes  int
@@ -119,12 +126,19 @@ func (c *Charge) Grow(n int, p Priority) bool {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n > 0 && !b.hasRoom(c.tenant, n, p) {
+	if n > 0 && !c.hasRoom(n, p) {
 		return false
 	}
 	b.add(c.tenant, n)
 	c.bytes += n
 	return true
+}
+
+// Fits reports whether there is still room for what the charge holds.
+func (c *Charge) Fits(p Priority) bool {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	return c.hasRoom(0, p)
 }
 
 // Resize makes the charge n bytes, and reports whether there was room. There always is for fewer.
