@@ -183,7 +183,10 @@ func (p *Pool) deal() {
 	live := p.live()
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *waiter) bool {
 		best := usual(live, w.lane, quickGuess)
-		wait := func(s *sealer) time.Duration { return time.Duration(s.rivals(w.lane)+1) * s.expected(w.lane, best) }
+		// A slot has cores of its own, so even a full sealer takes only about twice as long as an idle sealer.
+		wait := func(s *sealer) time.Duration {
+			return s.expected(w.lane, best) * time.Duration(s.slots+s.rivals(w.lane)) / time.Duration(s.slots)
+		}
 		var chosen *sealer
 		for _, s := range live {
 			if s.hasSlot(w.lane) && s != w.busy && (s != w.failed || len(live) == 1) && (chosen == nil || wait(s) < wait(chosen)) {

@@ -190,8 +190,10 @@ func TestBulkSealsDoNotSendInLineSealsAbroad(t *testing.T) {
 			<-p.ask(service.Ordinary, time.Now(), nil, nil).got
 		}
 		p.release(p.sealers["a-near"], service.Ordinary, 2*time.Second, true)
-		if got := <-p.ask(service.InLine, time.Now(), nil, nil).got; got.Name != "a-near" {
-			t.Error("the in-line seal goes to", got.Name)
+		for i := range 2 {
+			if got := <-p.ask(service.InLine, time.Now(), nil, nil).got; got.Name != "a-near" {
+				t.Errorf("in-line seal %d goes to %s", i, got.Name)
+			}
 		}
 		if patience := p.patience(service.InLine); patience > 400*time.Millisecond {
 			t.Errorf("it gets a copy after %v", patience)
