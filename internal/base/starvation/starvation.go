@@ -17,8 +17,8 @@ const (
 	wakeEvery = 25 * time.Millisecond
 	// A process is starved if it has been kept waiting for starvedAt of about the last starvedOver.
 	starvedAt, starvedOver = 2.0 / 3, 2 * time.Second
-	// It counts as starved for starvedFor after that, so that a rival has time to notice.
-	starvedFor = 10 * time.Second
+	// It counts as starved for Lasts after that, so that a rival has time to notice.
+	Lasts = 10 * time.Second
 	// It gives way at most once in givesWayEvery, since the work itself may be too much for any node.
 	givesWayEvery = 5 * time.Minute
 )
@@ -57,7 +57,7 @@ func (m *Meter) wake(now time.Time, gap time.Duration) (began bool) {
 	defer m.mu.Unlock()
 	weight := 1 - math.Exp(-min(gap, time.Second).Seconds()/starvedOver.Seconds())
 	if m.waiting += weight * (1 - wakeEvery.Seconds()/gap.Seconds() - m.waiting); m.waiting > starvedAt {
-		began, m.until = now.After(m.until), now.Add(starvedFor)
+		began, m.until = now.After(m.until), now.Add(Lasts)
 	}
 	return began
 }
@@ -66,7 +66,14 @@ func (m *Meter) wake(now time.Time, gap time.Duration) (began bool) {
 func (m *Meter) Prolong(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.until = now.Add(starvedFor)
+	m.until = now.Add(Lasts)
+}
+
+// Short reports whether the process is starved, even if it has lately given way.
+func (m *Meter) Short(now time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return now.Before(m.until)
 }
 
 // Starved reports whether the process is starved, and has not lately given way for that reason.

@@ -50,6 +50,8 @@ type Config struct {
 	NearDatabase func() bool
 	// Memory is the limit of the heap, as a multiple of the usual limit. Under 1 counts as 1.
 	Memory float64
+	// CoreSeconds is the processor time that the scheduler has used. It is nil if the scheduler has no process of its own.
+	CoreSeconds func() float64
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -64,7 +66,9 @@ type Candidate struct {
 	callers    callers
 	starvation starvation.Meter
 	outdone    atomic.Bool // in the number of provers that it hears
-	// vacated gets a signal when another scheduler says that it has.
+	// busyUntil is when the scheduler's last spell of hard work stops excusing its lateness. It is nil before the first.
+	busyUntil atomic.Pointer[time.Time]
+	// vacated gets a signal when another scheduler says that it has vacated its office, or wants to.
 	vacated chan struct{}
 	// The sealers make several seals at once, and beside those settle one dispute.
 	seals, disputes sealers.Pool
@@ -104,8 +108,20 @@ func (c *Candidate) revoked() bool { return c.Credentials.Roster().Bars(c.Node.N
 // finishTime bounds the wait for the last seals of a scheduler that has handed over or been deposed. Its successor makes them too.
 const finishTime = 5 * time.Second
 
-// vacatedCall spares a rival the wait for its next reading of the leader's record.
+// vacatedCall spares a rival the wait for its next reading of the leader's record, and for ten readings that show less reach.
 var vacatedCall = rpc.Method[proverapi.None, proverapi.None]{Path: "/scheduler/vacated", Callers: []cluster.Role{cluster.Scheduler}, MaxRequest: 16}
+
+func (c *Candidate) hurryRivals(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	for _, rival := range c.Credentials.Schedulers() {
+		if rival.Name != c.Node.Name {
+			telling.Go(func() { vacatedCall.Call(ctx, c.Credentials, rival, &proverapi.None{}) })
+		}
+	}
+}
 
 var errHandedOver = errors.New("it has handed over, or another has been elected")
 
@@ -116,6 +132,10 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 	defer stopHeartbeats()
 	var served atomic.Int64
 	c.notice.doubt(false)
+	select {
+	case <-c.vacated: // from the scheduler before this one's last term
+	default:
+	}
 	watch := &holderWatch{Candidate: c}
 	standingBy, elected := context.WithCancel(campaign)
 	go watch.run(standingBy)
@@ -130,13 +150,7 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
 		store.Vacate(ctx, c.Store, leader, time.Duration(served.Load()))
-		var telling sync.WaitGroup
-		defer telling.Wait()
-		for _, rival := range c.Credentials.Schedulers() {
-			if rival.Name != c.Node.Name {
-				telling.Go(func() { vacatedCall.Call(ctx, c.Credentials, rival, &proverapi.None{}) })
-			}
-		}
+		c.hurryRivals(ctx)
 	})
 	defer vacate()
 	t := newTerm(life, c, leader.Term.Number, &served)
@@ -155,7 +169,9 @@ func (c *Candidate) stand(ctx, life context.Context) error {
 		t.finishing.Wait()
 	})
 	why := t.run()
-	c.starvation.GaveWay(time.Now())
+	if c.givesWay() {
+		c.starvation.GaveWay(time.Now())
+	}
 	c.Log.Info("no longer the scheduler", "term", leader.Term.Number, "why", why)
 	return why
 }

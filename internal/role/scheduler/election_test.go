@@ -51,6 +51,19 @@ func TestAStarvedSchedulerGivesWay(t *testing.T) {
 	}
 }
 
+func TestNoOfficePassesBetweenStarvedSchedulers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startCandidate("scheduler-2")
+	holder, standby := r.candidates["scheduler-1"], r.candidates["scheduler-2"]
+	standby.Starve()
+	holder.Starve()
+	r.eventually("they have the same reach", func() bool { return standby.Reach() == holder.Reach() })
+	if term := r.leader(); term.Number != 1 {
+		t.Errorf("%s has term %d", term.Holder, term.Number)
+	}
+}
+
 func TestAWrongClockFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)

@@ -80,6 +80,9 @@ func (c *Candidate) Decide(d body.Draft) { c.serving.Load().recorder.decide(serv
 // Starve leaves the scheduler as if it had had hardly any processor time.
 func (c *Candidate) Starve() { c.starvation.Prolong(time.Now().Add(time.Hour)) }
 
+// Reach is what the scheduler says in the election.
+func (c *Candidate) Reach() int { return c.reach() }
+
 // Term is the term that the scheduler shows to provers, or 0.
 func (c *Candidate) Term() int64 {
 	office, _ := c.notice.shownTo("prover")

@@ -20,14 +20,15 @@ import (
 // greets every scheduler, so each knows whom it could serve, and one that could serve more takes over. Comparing them needs
 // no majority, so the last gateway is still served, and a fault that all schedulers share causes no election.
 //
-// While the elected one is starved, it counts one gateway fewer. So it does while a rival hears more provers, but only if it
-// can get no work done: anyone with the enrolment token can pass for many, and greet the standby alone.
+// The elected one counts one gateway fewer while a rival hears more provers, but only if it can get no work done: anyone with the
+// enrolment token can pass for many, and greet the standby alone. A starved scheduler counts half a gateway fewer, elected or not.
+// So no office passes between schedulers that share a crowded host.
 //
-// The built-in stores move their lead to the scheduler, but a database's primary stays where it is. So a scheduler beside the primary counts half a gateway more.
+// The built-in stores move their lead to the scheduler, but a database's primary stays where it is. So a scheduler beside the primary counts a quarter of a gateway more.
 
 const (
-	// workersReach is worth more than any number of gateways.
-	workersReach = 2000
+	// gatewayReach is for each gateway, and workersReach is worth more than any number of gateways.
+	gatewayReach, workersReach = 4, 4000
 	// A scheduler has no reach once a write of outcomes has been stuck for stuckLimit, which allows for a large one and its retry.
 	stuckLimit = 20 * time.Second
 )
@@ -45,10 +46,13 @@ func (c *Candidate) reach() int {
 	}
 	gateways, provers := c.callers.count()
 	working := provers > 0 && len(c.seals.Live()) > 0
-	if t != nil && (c.starvation.Starved(time.Now()) || working && t.halted.Load() && c.outdone.Load()) {
-		gateways--
+	reach := gatewayReach * (1 + gateways)
+	switch {
+	case t != nil && working && t.halted.Load() && c.outdone.Load():
+		reach -= gatewayReach
+	case t != nil && c.givesWay(), t == nil && c.starvation.Short(time.Now()):
+		reach -= gatewayReach / 2
 	}
-	reach := 2 * (1 + gateways)
 	if working {
 		reach += workersReach
 	}

@@ -83,7 +83,7 @@ const (
 
 // A Watch connects a campaign to the rest of its scheduler. Any field may be nil.
 type Watch struct {
-	// A signal on Hurry makes the campaign read the record at once.
+	// A signal on Hurry says that the elected scheduler has vacated, or wants to be replaced. The campaign then challenges it at once.
 	Hurry <-chan struct{}
 	// Silent reports whether the named scheduler has stopped answering this one.
 	Silent func(holder string) bool
@@ -138,25 +138,28 @@ func Campaign(ctx context.Context, s Store, name string, standing func() Standin
 			request.Stale, paused = seen, 0
 			continue
 		}
-		paused = w.pause(ctx, leader.Term.Holder)
+		var hurried bool
+		if paused, hurried = w.pause(ctx, leader.Term.Holder); hurried {
+			ahead = outreached * heartbeatEvery
+		}
 	}
 }
 
 // pause waits for the next reading of the record, which comes sooner while the holder is silent. It returns how long it meant to wait.
-func (w Watch) pause(ctx context.Context, holder string) (paused time.Duration) {
+func (w Watch) pause(ctx context.Context, holder string) (paused time.Duration, hurried bool) {
 	for paused < heartbeatEvery {
 		select {
 		case <-time.After(pulse.Every):
 		case <-w.Hurry:
-			return paused
+			return paused, true
 		case <-ctx.Done():
-			return paused
+			return paused, false
 		}
 		if paused += pulse.Every; w.Silent != nil && w.Silent(holder) {
 			break
 		}
 	}
-	return paused
+	return paused, false
 }
 
 // renew outlasts an outage. A scheduler that gave up its term then would drop every proof that it could not store, though

@@ -93,6 +93,30 @@ func TestAThirdSchedulerIsASecondObserver(t *testing.T) {
 	})
 }
 
+func TestAHolderThatAsksToBeReplacedIsSoOnlyByOneWithMoreReach(t *testing.T) {
+	for reach, replaces := range map[int]bool{1: false, 2: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			box, hurry := &ballotBox{roundTrip: 7 * time.Millisecond}, make(chan struct{}, 1)
+			Campaign(ctx, box, "holder", func() Standing { return Standing{Reach: 2} }, Watch{})
+			var elected atomic.Bool
+			go func() {
+				_, _, err := Campaign(ctx, box, "standby", func() Standing { return Standing{Reach: reach} }, Watch{Hurry: hurry})
+				elected.Store(err == nil)
+			}()
+			if time.Sleep(time.Second); elected.Load() {
+				t.Fatal("the standby has not waited to be asked")
+			}
+			hurry <- struct{}{}
+			if time.Sleep(100 * time.Millisecond); elected.Load() != replaces {
+				t.Errorf("with a reach of %d against 2, elected is %t", reach, !replaces)
+			}
+		})
+	}
+}
+
 func TestAnOutageEndsNoTerm(t *testing.T) {
 	inContest(t, time.Millisecond, func(t *testing.T, c *contest) {
 		c.box.down.Store(true)

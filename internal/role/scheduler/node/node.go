@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/telemetry"
 	"github.com/sliceproof/sliceproof/internal/node/wallclock"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/lease"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler"
@@ -51,6 +52,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 			Node: n.Config, Credentials: n.Credentials, Store: stores, Clock: n.Clock, Database: databaseClock, Log: log, Metrics: n.Registry, CutOff: held.Lost,
 			NearDatabase: nearDatabase,
 			Memory:       memory(),
+			CoreSeconds:  telemetry.CoreSeconds,
 		})
 		log.Info("scheduler started", "deadline", n.Config.Deadline.String())
 
