@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/seal"
@@ -93,7 +94,7 @@ type keptKey struct {
 type wholeKey struct {
 	bytes   int64
 	holders atomic.Int32 // the proofs that are using it, and the cache
-	once    sync.Once
+	once    parallel.Once
 	memory  *arena.Arena // nil until it is built
 	value   any
 }

@@ -4,10 +4,12 @@ package parallel
 // proof its helpers would never start in time. So after each call of a body, every helper turns to the newest loop.
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // crew is the loops that want helpers, in the whole process.
@@ -17,6 +19,8 @@ type offers struct {
 	mu     sync.Mutex
 	open   []*offer      // the oldest first
 	opened atomic.Uint64 // counts the offers ever made
+	// limited counts the helpers that are in loops which have a Limit.
+	limited atomic.Int32
 }
 
 // An offer is a loop that so many helpers may join.
@@ -24,22 +28,43 @@ type offer struct {
 	*loop
 	seats atomic.Int32 // that are free
 	busy  sync.RWMutex // which each helper holds for reading
+	// labels are the caller's, and each helper takes them on. So a loop within a body has the same limit, which may be nil.
+	labels unsafe.Pointer
+	limit  *Limit
 }
 
 // share runs a loop with at most so many helpers. It starts that many, and its caller works on no other loop. So no loop
 // waits for a body of another.
 func (c *offers) share(l *loop, helpers int) {
-	o := &offer{loop: l}
+	o := &offer{loop: l, labels: labels()}
+	o.limit = limitOf(o.labels)
 	o.seats.Store(int32(helpers))
 	c.mu.Lock()
 	c.open = append(c.open, o)
 	c.opened.Add(1)
 	c.mu.Unlock()
 	defer c.close(o)
-	for range helpers {
+	for range min(helpers, c.room(o)) {
 		go c.help()
 	}
 	l.finish()
+}
+
+// room is how many more helpers an offer's limit allows. It is negative if there are too many.
+func (c *offers) room(o *offer) int {
+	if o.limit == nil || o.limit.lifts.Load() > 0 {
+		return math.MaxInt
+	}
+	return int(o.limit.helpers.Load() - c.limited.Load())
+}
+
+// recruit starts helpers for the loops that a limit has kept short of them.
+func (c *offers) recruit() {
+	if o := c.newest(func(*offer) {}); o != nil {
+		for range min(runtime.GOMAXPROCS(0)-1, c.room(o)) {
+			go c.help()
+		}
+	}
 }
 
 // close withdraws an offer, and waits for its helpers to leave.
@@ -53,23 +78,23 @@ func (c *offers) close(o *offer) {
 func (c *offers) help() {
 	for {
 		opened := c.opened.Load()
-		o := c.newest((*offer).join)
+		o := c.newest(c.join)
 		if o == nil {
 			return
 		}
-		o.work(func() bool { return c.opened.Load() == opened })
+		c.work(o, opened)
 		if c.newest(func(*offer) {}) != nil {
 			runtime.Gosched() // the caller of the loop just left may be waiting for this core
 		}
 	}
 }
 
-// newest returns the newest loop that has both a seat and work, if there is one. It first calls found, with the lock held.
+// newest returns the newest loop that has a seat, work and room, if there is one. It first calls found, with the lock held.
 func (c *offers) newest(found func(*offer)) *offer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, o := range slices.Backward(c.open) {
-		if o.seats.Load() > 0 && o.next.Load() < o.n {
+		if o.seats.Load() > 0 && o.next.Load() < o.n && c.room(o) > 0 {
 			found(o)
 			return o
 		}
@@ -77,15 +102,22 @@ func (c *offers) newest(found func(*offer)) *offer {
 	return nil
 }
 
-func (o *offer) join() {
+func (c *offers) join(o *offer) {
 	o.seats.Add(-1)
 	o.busy.RLock()
+	if o.limit != nil {
+		c.limited.Add(1)
+	}
 }
 
-// work calls the body for as long as stay says, and then gives up the seat.
-func (o *offer) work(stay func() bool) {
+// work calls the body until more than so many offers have been opened, or the limit is passed. It then gives up the seat.
+func (c *offers) work(o *offer, opened uint64) {
 	defer o.busy.RUnlock()
 	defer o.seats.Add(1)
-	for o.step() && stay() {
+	if o.limit != nil {
+		defer c.limited.Add(-1)
+	}
+	setLabels(o.labels)
+	for o.step() && c.opened.Load() == opened && c.room(o) >= 0 {
 	}
 }

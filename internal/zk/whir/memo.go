@@ -2,9 +2,9 @@ package whir
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/merkle"
 )
@@ -13,7 +13,7 @@ import (
 // takes no work, and opening it recomputes only the subtrees that are queried. The zero value is
 // ready, and safe for concurrent use.
 type Memo struct {
-	once sync.Once // of the hashing
+	once parallel.Once // of the hashing
 	top  atomic.Pointer[merkle.Tree]
 }
 
