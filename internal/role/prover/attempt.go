@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
@@ -107,7 +108,7 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 		old.cancel()
 	}
 	// Proving continues until the work is cancelled. Steps that need the scheduler also stop when the attempt is.
-	proving, cancel := context.WithCancel(a.ctx)
+	proving, cancel := context.WithCancel(service.WithLane(a.ctx, a.Lane))
 	w := &computation{input: digest, members: a.Members, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
 	a.computations[a.Task] = w
 	a.running.Go(func() {
@@ -175,15 +176,20 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	}()
 
 	need := min(max(a.Memory, 0), a.machine.Memory)
-	free, err := a.memory.enter(ctx, need)
+	free, err := a.memory.enter(ctx, need, a.Yields)
 	if err != nil {
 		return nil
 	}
 	defer free()
-	ctx, leave := a.cores.enter(ctx, a.Attempt, duty.Takes(a.Memory, a.Narrow))
-	defer leave()
-	ctx = a.watched(ctx)
 	defer a.watchdog.rest()
+	a.cores.compute(ctx, a.Attempt, duty.Takes(a.Memory, a.Narrow), func(ctx context.Context) {
+		result, err = a.work(a.watched(ctx), ordered, in, &kind)
+	})
+	return result
+}
+
+// work does a task that has its memory and its cores. It names the task's kind before anything can fail.
+func (a *attempt) work(ctx, ordered context.Context, in *proverapi.Input, kind *string) (result *proverapi.Result, err error) {
 	witness := a.witnesses.take(a.Task, in.Sources)
 	if witness != nil {
 		defer witness.Release()
@@ -191,23 +197,20 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	a.giveWay()
 	lie := a.faults.happens(a.faults.Lie)
 	if a.Stack {
-		kind = "stack"
-		result, err = a.proveStack(ctx, in, lie)
-		return result
+		*kind = "stack"
+		return a.proveStack(ctx, in, lie)
 	}
 	if a.Task.Run && len(in.Sources) > 0 {
-		result, err = a.runLeg(ctx, ordered, in, lie)
-		return result
+		return a.runLeg(ctx, ordered, in, lie)
 	}
 	if a.Task.Run {
 		if lie {
 			corruptOne(in.Claims[0])
 		}
-		result, err = a.runChunk(ctx, in)
-		return result
+		return a.runChunk(ctx, in)
 	}
 	node := a.version.manifest.Tree(in.Task.Slices)[in.Task.Node]
-	kind, result = node.Kind.String(), &proverapi.Result{HadMemo: a.borrowMemo(ordered, a.version.manifest, in.Task)}
+	*kind, result = node.Kind.String(), &proverapi.Result{HadMemo: a.borrowMemo(ordered, a.version.manifest, in.Task)}
 	if !result.HadMemo {
 		defer a.lendMemo(a.version.manifest, in.Task)
 	}
@@ -222,8 +225,8 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 			break
 		}
 		tensors, recomputed, gatherErr := a.gather(ordered, in)
-		if err = gatherErr; err != nil {
-			return nil
+		if gatherErr != nil {
+			return nil, gatherErr
 		}
 		if result.Recomputed = recomputed; lie {
 			corruptOne(tensors[node.Reads[0]].Codes)
@@ -240,7 +243,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	default:
 		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
 	}
-	return result
+	return result, err
 }
 
 // kept lists the tasks that are done or being done. It needs the node's lock, as

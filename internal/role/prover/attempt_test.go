@@ -46,7 +46,7 @@ func newNode(t *testing.T, scheduler http.Handler) *node {
 	go serving.Serve(t.Context(), listener, scheduler)
 	n := &node{
 		log: slog.New(slog.DiscardHandler), ctx: t.Context(), metrics: newMetrics(prometheus.NewRegistry()),
-		memory: newGate(budget{}), cores: newCores(1), calls: make(chan struct{}, proverapi.MaxBulkCalls), loading: make(chan struct{}, 2),
+		memory: newGate(budget{}), cores: newCores(1), calls: newCalls(), tryLimit: tryLimit, loading: make(chan struct{}, 2),
 		scheduler: cluster.Peer{Name: gateway.Name, Addr: listener.Addr().String()},
 	}
 	n.config, n.credentials = load("prover-1")

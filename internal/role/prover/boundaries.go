@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/node/pki"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
@@ -26,14 +27,14 @@ type boundaries struct {
 	// held are of the chunks that this prover ran. borrowed were fetched for a slice,
 	// and its neighbour may read them too.
 	held, borrowed cache
-	// recomputing has a token while a lost chunk is being run.
-	recomputing chan struct{}
+	// recomputing has a token for each lost chunk that is being run.
+	recomputing *turns.Tokens
 	timedOut    sync.Map // a holder's name to a time.Time
 }
 
 func (b *boundaries) init(taskMemory int64) {
 	b.held.limit, b.borrowed.limit = int(boundaryShare(taskMemory)), 64<<20
-	b.recomputing = make(chan struct{}, 1)
+	b.recomputing = turns.NewTokens(1, 1)
 }
 
 func (b *boundaries) get(ref proverapi.BoundaryRef) []byte {

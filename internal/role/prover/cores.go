@@ -2,81 +2,124 @@ package prover
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
-// cores decides which tasks may compute. Beside any that does not yield, one that does computes only if the others leave some of the width,
-// the oldest first. Otherwise it pauses at its proof's next challenge, and keeps its memory. The scheduler times tasks by the same rule.
+// cores divides the prover's cores among the work that is computing.
+//
+//  1. An in-line task may use them all, and keeps the part that it takes free of other work's helpers.
+//  2. All other work shares the rest. Each piece of it keeps one thread, so in-line tasks can't starve it.
+//  3. A task that duty.Paused names loses its helpers at once, and stops at its proof's next challenge. It keeps its memory.
+//  4. Work that nobody waits for has no helpers beside a task that does not yield.
 type cores struct {
-	width int
+	count, width int
 
 	mu       sync.Mutex
 	changed  sync.Cond
-	entered  []entrant // oldest first
+	entered  []*entrant // oldest first
 	yielding []uint64
+	inLineAt time.Time // when an in-line task was last seen computing
 }
 
-// An entrant is an attempt that is computing or paused.
+// coresPerWidth is about how many cores one unit of duty.Width has.
+const coresPerWidth = 4
+
+// An entrant is an attempt that is computing or paused, or some work in the background.
 type entrant struct {
-	attempt uint64
-	takes   float64 // see duty.Takes
+	attempt    uint64
+	lane       service.Lane
+	takes      float64 // see duty.Takes
+	background bool
+
+	paused bool // belongs to the lock
+	limit  parallel.Limit
 }
 
-func newCores(width int) *cores {
-	c := &cores{width: width}
+func newCores(count int) *cores {
+	c := &cores{count: count, width: duty.Width(duty.SlotsFor(count))}
 	c.changed.L = &c.mu
 	return c
-}
-
-func (c *cores) change(f func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	f()
-	c.changed.Broadcast()
 }
 
 // setYielding lists all the attempts that yield.
 func (c *cores) setYielding(attempts []uint64) { c.change(func() { c.yielding = attempts }) }
 
-// enter returns the context in which an attempt must compute. It is not paused once that has ended.
-func (c *cores) enter(ctx context.Context, attempt uint64, takes float64) (_ context.Context, leave func()) {
-	own := entrant{attempt, takes}
-	c.change(func() { c.entered = append(c.entered, own) })
-	stop := context.AfterFunc(ctx, func() { c.change(func() {}) })
+// compute runs an attempt's work, in the lane of ctx. The work is not paused once ctx has ended.
+func (c *cores) compute(ctx context.Context, attempt uint64, takes float64, work func(context.Context)) {
+	own := &entrant{attempt: attempt, lane: service.LaneOf(ctx), takes: takes}
+	defer context.AfterFunc(ctx, func() { c.change(func() {}) })()
 	pause := func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		for !c.mayCompute(own) && ctx.Err() == nil {
+		for own.paused && ctx.Err() == nil {
 			c.changed.Wait()
 		}
 	}
-	return parallel.WithPause(ctx, pause), func() {
-		stop()
-		c.change(func() {
-			i := slices.Index(c.entered, own) // two terms may each have an attempt of this number
-			c.entered = slices.Delete(c.entered, i, i+1)
-		})
+	c.run(own, func() { work(parallel.WithPause(ctx, pause)) })
+}
+
+// inBackground runs work that nobody waits for.
+func (c *cores) inBackground(work func()) { c.run(&entrant{background: true}, work) }
+
+func (c *cores) run(own *entrant, work func()) {
+	c.change(func() { c.entered = append(c.entered, own) })
+	defer c.change(func() { c.entered = slices.DeleteFunc(c.entered, func(e *entrant) bool { return e == own }) })
+	if own.lane == service.InLine {
+		work()
+	} else {
+		own.limit.Do(work)
 	}
 }
 
-func (c *cores) mayCompute(own entrant) bool {
-	urgent, older, place := 0.0, 0.0, slices.Index(c.entered, own)
-	for i, other := range c.entered {
-		if !slices.Contains(c.yielding, other.attempt) {
-			urgent += other.takes
-		} else if i < place {
-			older++
-		}
-	}
-	return urgent == 0 || urgent+older < float64(c.width) || !slices.Contains(c.yielding, own.attempt)
-}
-
-// lull reports whether every task that is computing yields.
-func (c *cores) lull() bool {
+// change calls f with the lock, and then divides the cores anew.
+func (c *cores) change(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !slices.ContainsFunc(c.entered, func(e entrant) bool { return !slices.Contains(c.yielding, e.attempt) })
+	f()
+	var tasks []*entrant // the ordinary ones
+	var uses []duty.Use
+	inLine, urgent := 0.0, false
+	for _, e := range c.entered {
+		if e.lane == service.InLine {
+			inLine, c.inLineAt = inLine+e.takes, time.Now()
+		} else if !e.background {
+			use := duty.Use{Takes: e.takes, Yields: slices.Contains(c.yielding, e.attempt)}
+			tasks, uses, urgent = append(tasks, e), append(uses, use), urgent || !use.Yields
+		}
+	}
+	left := c.count - int(inLine*coresPerWidth)
+	for i, e := range tasks {
+		if e.paused = duty.Paused(uses, i, c.width); !e.paused {
+			left-- // for its own thread
+		}
+	}
+	helpers := math.MaxInt32
+	if inLine > 0 {
+		helpers = max(left, 0)
+	}
+	for _, e := range c.entered {
+		if e.paused || e.background && (urgent || inLine > 0) {
+			e.limit.Set(0)
+		} else {
+			e.limit.Set(helpers)
+		}
+	}
+	c.changed.Broadcast()
+}
+
+// slowdown is how many times longer than usual a task of a lane may take, because in-line tasks have lately been taking cores.
+func (c *cores) slowdown(lane service.Lane) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if lane == service.InLine || time.Since(c.inLineAt) > time.Second {
+		return 1
+	}
+	return min(c.count, coresPerWidth)
 }

@@ -2,96 +2,117 @@ package prover
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
-// A gate lets tasks in, in the order of their coming, while their predicted memory fits. The
-// scheduler counts that too, but it can't know of the tasks that it has cancelled or never
-// ordered, nor of all else that the prover holds. A task that would be alone always fits.
+// A gate lets tasks in while their predicted memory fits. The scheduler counts that too, but it can't know of the tasks that it
+// has cancelled or never ordered, nor of all else that the prover holds. A task that would be alone always fits.
 //
 // Suppose that a bulk slice waits here for another to end. An in-line task that came next would wait for seconds too, though it needs
-// little. So small tasks pass the queue, up to passingShare of the tasks' memory together. Predictions are too high by more than that.
+// little. So in-line tasks have duty.InLineMemory to themselves, and only what they need beyond that counts with the other tasks.
+// In-line tasks go first, and tasks that yield go last. Otherwise tasks go in the order of their coming.
 type gate struct {
 	budget
 	heap func() int64 // what the runtime needs now
-	// first holds a token for the task whose turn it is, and left one if any task has left.
-	first, left chan struct{}
 
-	mu sync.Mutex
-	// taken is the memory of the tasks that came through the queue, and passing that of the tasks that passed it.
-	taken, passing int64
+	mu      sync.Mutex
+	taken   [service.Lanes]int64
+	waiting []*ticket // in the order of their going
 }
 
-// A task is small if it needs at most half of the share.
-const passingShare = 1.0 / 8
+// A ticket is a task's place at the gate.
+type ticket struct {
+	lane   service.Lane
+	yields bool
+	need   int64
+	opened chan struct{}
+}
+
+func (t *ticket) precedes(other *ticket) bool {
+	if t.lane != other.lane {
+		return t.lane == service.InLine
+	}
+	return !t.yields && other.yields
+}
 
 func newGate(b budget) *gate {
-	heap := func() int64 { return leastLimit(process.ReadMemory()) }
-	return &gate{budget: b, heap: heap, first: make(chan struct{}, 1), left: make(chan struct{}, 1)}
+	return &gate{budget: b, heap: func() int64 { return leastLimit(process.ReadMemory()) }}
 }
 
-func (g *gate) enter(ctx context.Context, need int64) (leave func(), _ error) {
-	if g.pass(need) {
-		return func() { g.pass(-need) }, nil
+// enter waits for so much memory in the lane of ctx. Unless it fails, the caller must call leave.
+func (g *gate) enter(ctx context.Context, need int64, yields bool) (leave func(), _ error) {
+	t := &ticket{service.LaneOf(ctx), yields, need, make(chan struct{})}
+	g.change(func() {
+		place := slices.IndexFunc(g.waiting, t.precedes)
+		if place < 0 {
+			place = len(g.waiting)
+		}
+		g.waiting = slices.Insert(g.waiting, place, t)
+	})
+	leave = func() {
+		g.change(func() {
+			if place := slices.Index(g.waiting, t); place >= 0 {
+				g.waiting = slices.Delete(g.waiting, place, place+1)
+			} else {
+				g.taken[t.lane] -= need
+			}
+		})
 	}
-	return func() { g.leave(need) }, g.awaitTurn(ctx, need)
-}
-
-// pass adds to the memory of the tasks that have passed the queue, unless that would be too much.
-func (g *gate) pass(need int64) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	most := int64(passingShare * float64(g.tasks))
-	if 2*need > most || g.passing+need > most {
-		return false
-	}
-	g.passing += need
-	return true
-}
-
-func (g *gate) awaitTurn(ctx context.Context, need int64) error {
-	select {
-	case g.first <- struct{}{}:
-		defer func() { <-g.first }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for !g.take(need) {
+	for {
 		select {
-		case <-g.left:
-		case <-time.After(time.Second): // the heap may have shrunk
+		case <-t.opened:
+			return leave, nil
+		case <-time.After(time.Second):
+			g.change(func() {}) // the heap may have shrunk
 		case <-ctx.Done():
-			return ctx.Err()
+			leave()
+			return nil, ctx.Err()
 		}
 	}
-	return nil
 }
 
+// change calls f with the lock, and then lets in the tasks whose turn it is.
+func (g *gate) change(f func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for f(); len(g.waiting) > 0 && g.add(g.waiting[0].lane, g.waiting[0].need); {
+		close(g.waiting[0].opened)
+		g.waiting = slices.Delete(g.waiting, 0, 1)
+	}
+}
+
+// add counts a task's memory if that fits. It needs the lock.
+func (g *gate) add(lane service.Lane, need int64) (fits bool) {
+	shared := func(taken [service.Lanes]int64) int64 {
+		return taken[service.Ordinary] + max(0, taken[service.InLine]-duty.InLineMemory(g.tasks))
+	}
+	with := g.taken
+	with[lane] += need
+	before, after := shared(g.taken), shared(with)
+	if fits = before == 0 || after == before || after <= min(g.tasks, g.aim-g.heap()); fits {
+		g.taken = with
+	}
+	return fits
+}
+
+// take is enter for ordinary work that has no place in the queue, and so keeps no task waiting. It reports whether the memory fits now.
 func (g *gate) take(need int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.taken > 0 && g.taken+need > min(g.tasks, g.aim-g.heap()) {
-		return false
-	}
-	g.taken += need
-	return true
+	return g.add(service.Ordinary, need)
 }
+
+// leave undoes take.
+func (g *gate) leave(need int64) { g.change(func() { g.taken[service.Ordinary] -= need }) }
 
 func (g *gate) inUse() int64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.taken + g.passing
-}
-
-func (g *gate) leave(need int64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.taken -= need
-	select {
-	case g.left <- struct{}{}:
-	default:
-	}
+	return g.taken[service.Ordinary] + g.taken[service.InLine]
 }

@@ -136,12 +136,11 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 // recompute runs a chunk for the sake of one of its tensors, unless another task
 // has done so meanwhile. If it runs it, it returns the other tensors too.
 func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.BoundaryRef) ([]byte, map[duty.Digest][]byte, error) {
-	select {
-	case a.boundaries.recomputing <- struct{}{}:
-		defer func() { <-a.boundaries.recomputing }()
-	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+	release, err := a.boundaries.recomputing.Take(ctx, 1)
+	if err != nil {
+		return nil, nil, err
 	}
+	defer release()
 	if codes := a.boundaries.get(ref); codes != nil {
 		return codes, nil, nil
 	}

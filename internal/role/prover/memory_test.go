@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
 
@@ -154,20 +155,20 @@ func TestGate(t *testing.T) {
 		g, heap := newGate(budget{aim: 15, tasks: 10}), int64(0)
 		g.heap = func() int64 { return heap }
 		enter := func(ctx context.Context, need int64) {
-			go g.enter(ctx, need)
+			go g.enter(ctx, need, false)
 			synctest.Wait()
 		}
 		expect := func(taken int64, why string) {
 			t.Helper()
-			if synctest.Wait(); g.taken != taken {
-				t.Fatalf("%d is taken, and not %d: %s", g.taken, taken, why)
+			if synctest.Wait(); g.inUse() != taken {
+				t.Fatalf("%d is taken, and not %d: %s", g.inUse(), taken, why)
 			}
 		}
 		enter(t.Context(), 6)
 		impatient, cancel := context.WithCancel(t.Context())
 		enter(impatient, 5)
 		enter(t.Context(), 1)
-		expect(6, "a task that is not small may not pass one that waits")
+		expect(6, "a task may not pass one that waits")
 		cancel()
 		expect(7, "a cancelled task stands in nobody's way")
 		heap = 12
@@ -181,27 +182,35 @@ func TestGate(t *testing.T) {
 	})
 }
 
-func TestSmallTasksPassALargeOneThatWaits(t *testing.T) {
+func TestUrgentTasksPassALargeOneThatWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate(budget{aim: 200, tasks: 160})
 		g.heap = func() int64 { return 0 }
-		leaves := make(chan func(), 5)
-		for _, need := range []int64{100, 100, 10, 10, 10} {
+		leaves := make(chan func(), 7)
+		enter := func(lane service.Lane, need int64, yields bool, inUse int64, why string) {
+			t.Helper()
 			go func() {
-				if leave, err := g.enter(t.Context(), need); err == nil {
+				if leave, err := g.enter(service.WithLane(t.Context(), lane), need, yields); err == nil {
 					leaves <- leave
 				}
 			}()
-			synctest.Wait()
+			if synctest.Wait(); g.inUse() != inUse {
+				t.Fatalf("%d is in use, and not %d: %s", g.inUse(), inUse, why)
+			}
 		}
-		if g.inUse() != 120 {
-			t.Fatalf("%d is in use: two small tasks should have passed, and no third", g.inUse())
-		}
+		enter(service.Ordinary, 100, true, 100, "the first task fits")
+		enter(service.Ordinary, 100, true, 100, "the second does not")
+		enter(service.Ordinary, 50, false, 150, "a live task passes one that yields")
+		enter(service.Ordinary, 20, false, 150, "no ordinary task has the in-line tasks' memory")
+		enter(service.InLine, 20, false, 170, "an in-line task passes both, into the memory that is kept for it")
+		enter(service.InLine, 10, false, 180, "the next borrows what is free")
+		enter(service.InLine, 10, false, 180, "but no more")
 		(<-leaves)()
-		if synctest.Wait(); g.inUse() != 130 {
-			t.Fatalf("%d is in use: the small tasks should not keep the large one out", g.inUse())
+		(<-leaves)()
+		if synctest.Wait(); g.inUse() != 160 {
+			t.Fatalf("%d is in use: the in-line tasks should not keep the large one out", g.inUse())
 		}
-		for range 4 {
+		for range 5 {
 			(<-leaves)()
 		}
 		if g.inUse() != 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
@@ -30,7 +31,7 @@ func (n *node) follow(elected context.Context, scheduler cluster.Peer) {
 	following, stop := process.Until(n.ctx, elected)
 	defer stop()
 	for following.Err() == nil {
-		ctx, cancel := context.WithTimeout(following, pollLimit)
+		ctx, cancel := context.WithTimeout(service.WithLane(following, service.InLine), pollLimit)
 		n.mu.Lock()
 		n.scheduler, n.repoll = scheduler, cancel
 		poll := proverapi.Poll{Offer: n.offer(), AtOnce: answered}
@@ -135,7 +136,7 @@ func (n *node) applyOrders(orders *proverapi.Orders) {
 	n.cores.setYielding(yielding)
 	for _, order := range orders.Tasks {
 		if n.attempts[order.Attempt] == nil {
-			ctx, cancel := context.WithCancel(n.ctx)
+			ctx, cancel := context.WithCancel(service.WithLane(n.ctx, order.Lane))
 			n.attempts[order.Attempt] = cancel
 			a := &attempt{n, order, proverapi.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model), n.watch(order.Attempt, order.MaxGap)}
 			n.running.Go(func() { a.run(ctx) })

@@ -68,11 +68,12 @@ func (n *node) watch(attempt uint64, maxGap time.Duration) *watchdog {
 
 // watched starts the watchdog on an attempt's computing, and returns the context in which each challenge counts as progress.
 func (a *attempt) watched(ctx context.Context) context.Context {
-	a.watchdog.expect(a.MaxGap)
+	expect := func() { a.watchdog.expect(a.MaxGap * time.Duration(a.cores.slowdown(a.Lane))) }
+	expect()
 	pause := parallel.PauseOf(ctx)
 	return parallel.WithPause(ctx, func() {
 		a.watchdog.rest()
 		pause()
-		a.watchdog.expect(a.MaxGap)
+		expect()
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 )
 
@@ -15,7 +16,7 @@ func TestAnAttemptIsReportedOnlyOnceItStopsDrawingChallenges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxGap = 100 * time.Millisecond
 		polls := 0
-		n := &node{attempts: map[uint64]context.CancelFunc{7: func() {}}, repoll: func() { polls++ }}
+		n := &node{cores: newCores(8), attempts: map[uint64]context.CancelFunc{7: func() {}}, repoll: func() { polls++ }}
 		a := &attempt{node: n, Order: proverapi.Order{Attempt: 7, MaxGap: maxGap}, watchdog: n.watch(7, maxGap)}
 		reported := func(want ...uint64) bool {
 			synctest.Wait()
@@ -39,5 +40,20 @@ func TestAnAttemptIsReportedOnlyOnceItStopsDrawingChallenges(t *testing.T) {
 			challenge()
 		}
 		a.watchdog.rest()
+	})
+}
+
+func TestATaskThatInLineTasksHaveSlowedIsNotReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxGap = 100 * time.Millisecond
+		reported := make(chan struct{}, 1)
+		n := &node{cores: newCores(8), attempts: map[uint64]context.CancelFunc{7: func() {}}, repoll: func() { reported <- struct{}{} }}
+		a := &attempt{node: n, Order: proverapi.Order{Attempt: 7, MaxGap: maxGap}, watchdog: n.watch(7, maxGap)}
+		begin(t, n.cores, service.InLine, 8, 1)
+		began := time.Now()
+		a.watched(t.Context())
+		if <-reported; time.Since(began) != coresPerWidth*maxGap {
+			t.Error("it was reported after", time.Since(began))
+		}
 	})
 }

@@ -19,12 +19,11 @@ func prove(build func() ([]byte, error)) (_ []byte, err error) {
 
 // audit runs a slice's chunks, and disputes the first whose boundaries are not those that the scheduler named.
 func (a *attempt) audit(ctx context.Context, in *proverapi.Input) error {
-	select {
-	case a.boundaries.recomputing <- struct{}{}:
-		defer func() { <-a.boundaries.recomputing }()
-	case <-ctx.Done():
-		return ctx.Err()
+	release, err := a.boundaries.recomputing.Take(ctx, 1)
+	if err != nil {
+		return err
 	}
+	defer release()
 	for chunk, source := range in.Sources {
 		claims, err := call(ctx, a.node, proverapi.ClaimsCall, &proverapi.ChunkRef{Ref: a.ref, Chunk: chunk})
 		if err != nil {

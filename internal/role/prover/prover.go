@@ -17,6 +17,7 @@ import (
 
 	fetched "github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
@@ -43,8 +44,9 @@ type node struct {
 	heldBytes   int        // how much of each version's constants stays in memory
 	memory      *gate
 	cores       *cores
-	// calls holds a token for each bulky call to the scheduler.
-	calls chan struct{}
+	// calls has a token for each bulky call to the scheduler.
+	calls    *turns.Tokens
+	tryLimit time.Duration
 	// loading holds a token for each version that is being loaded, and weightCalls one for each call that fetches some of their bytes.
 	loading, weightCalls chan struct{}
 	// warming holds a token while a key is being hashed ahead of its use.
@@ -90,13 +92,14 @@ func run(ctx context.Context, d *daemon.Node, faults Faults, log *slog.Logger) (
 	config, credentials, budget := d.Config, d.Credentials, budgetOf(d.Config)
 	n := &node{
 		config: config, faults: faults, log: log, ctx: working, credentials: credentials, metrics: newMetrics(d.Registry), machine: describeMachine(budget),
-		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, computations: map[duty.TaskID]*computation{},
+		calls: newCalls(), tryLimit: tryLimit,
+		attempts: map[uint64]context.CancelFunc{}, computations: map[duty.TaskID]*computation{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.machine.Zone, n.machine.Release = config.Zone, release.Current
 	n.memory, n.loading, n.heldBytes = newGate(budget), make(chan struct{}, 2), model.HeldBytes
 	n.warming, n.weightCalls = make(chan struct{}, 1), make(chan struct{}, maxWeightCalls)
-	n.cores = newCores(duty.Width(n.machine.Slots))
+	n.cores = newCores(n.machine.Cores)
 	n.manifests = fetched.New[duty.Digest, *proof.Manifest](manifestBytes, manifestTime)
 	n.boundaries.init(n.machine.Memory)
 	n.log.Info("prover started", "slots", n.machine.Slots, "memory_mib", budget.aim>>20, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
@@ -178,16 +181,28 @@ func (n *node) currentScheduler() cluster.Peer {
 	return n.scheduler
 }
 
-// call makes a call to the scheduler, again and again until it succeeds or ctx ends.
+func newCalls() *turns.Tokens {
+	return turns.NewTokens(proverapi.MaxBulkCalls-proverapi.InLineCalls, proverapi.InLineCalls)
+}
+
+// tryLimit is how long the first try of a call may hold its token. A try that runs out of time doubles the next one's, since the link may be slow.
+const tryLimit = 10 * time.Second
+
+// call makes a call to the scheduler in the lane of ctx, again and again until it succeeds or ctx ends.
 func call[Request, Reply any](ctx context.Context, n *node, m rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	limit := n.tryLimit
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		select {
-		case n.calls <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		release, err := n.calls.Take(ctx, 1)
+		if err != nil {
+			return nil, err
 		}
-		reply, err := m.Call(ctx, n.credentials, n.currentScheduler(), request)
-		<-n.calls
+		try, cancel := context.WithTimeout(ctx, limit)
+		reply, err := m.Call(try, n.credentials, n.currentScheduler(), request)
+		if try.Err() != nil {
+			limit *= 2
+		}
+		cancel()
+		release()
 		if err == nil || !process.Sleep(ctx, pause) {
 			return reply, err
 		}

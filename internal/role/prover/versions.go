@@ -178,7 +178,8 @@ func (n *node) build(ctx context.Context, v *version, shelf *model.Shelf) (_ *pr
 	if err != nil {
 		return nil, nil, err
 	}
-	prover, err := proof.LoadProver(manifest, file, shelf)
+	var prover *proof.Prover
+	n.cores.inBackground(func() { prover, err = proof.LoadProver(manifest, file, shelf) })
 	return manifest, prover, err
 }
 
@@ -202,7 +203,7 @@ func (n *node) download(ctx context.Context, ref proverapi.FileRef) ([]byte, err
 }
 
 // maxWeightCalls leaves some of the bulky calls to the tasks, however many versions are being loaded.
-const maxWeightCalls = proverapi.MaxBulkCalls / 2
+const maxWeightCalls = (proverapi.MaxBulkCalls - proverapi.InLineCalls) / 2
 
 func (n *node) fetchWeights(ctx context.Context) proverapi.Fetch {
 	return func(ref *proverapi.FileRef) (*proverapi.FilePiece, error) {

@@ -1,7 +1,7 @@
 package prover
 
 // The first proof under a key hashes that key, which makes a live batch of a large model several times slower. So a prover that has
-// loaded a version hashes its keys ahead of their use, or borrows their memos. It does so between the tasks that can't wait.
+// loaded a version hashes its keys ahead of their use, or borrows their memos. It does so in the background.
 //
 // It offers a large version only when the large keys of its coarsest cut are done, or after warmTime. A version is tried, and so can be activated, once any one prover
 // offers it. So no slow prover holds up an activation, and a fleet that is all cold starts work after warmTime.
@@ -28,8 +28,8 @@ const (
 	largeKeyFrom = 256 << 20
 	// A small version is warmed only if it is among the first busiest of the scheduler's list, where those in use are.
 	busiest = 8
-	// lullEvery is how often a prover that has a key to hash looks for a lull.
-	lullEvery = 5 * time.Millisecond
+	// roomEvery is how often a prover that has a key to hash looks for the memory.
+	roomEvery = 5 * time.Millisecond
 )
 
 // startWarming returns when the version may be offered.
@@ -67,7 +67,7 @@ func keysToWarm(manifest *proof.Manifest, memory int64) []proof.Task {
 // warm calls offer once it has done the coarsest cut's large keys.
 func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, memory int64, offer func()) (err error) {
 	defer failOnPanic(&err)
-	prover.CompileSteps(func() bool { return n.inLull(ctx, 0, func() {}) })
+	n.inBackground(ctx, 0, func() { prover.CompileSteps(func() bool { return ctx.Err() == nil }) })
 	for _, task := range manifest.SliceKeys(duty.WarmRows, memory, false) {
 		if manifest.Cost(task).Memory >= largeKeyFrom {
 			n.warmKey(ctx, manifest, prover, task)
@@ -82,7 +82,7 @@ func (n *node) warm(ctx context.Context, manifest *proof.Manifest, prover *proof
 
 func (n *node) warmKey(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, task proof.Task) {
 	if !n.borrowMemo(ctx, manifest, task) {
-		n.inLull(ctx, manifest.Cost(task).Memory, func() {
+		n.inBackground(ctx, manifest.Cost(task).Memory, func() {
 			n.giveWay()
 			prover.HashKey(task)
 			n.lendMemo(manifest, task)
@@ -90,21 +90,20 @@ func (n *node) warmKey(ctx context.Context, manifest *proof.Manifest, prover *pr
 	}
 }
 
-// inLull runs f with so much memory, once no task that is computing is urgent. It reports false if ctx ends first.
-func (n *node) inLull(ctx context.Context, memory int64, f func()) bool {
+// inBackground runs f with so much memory, after the other warming, unless ctx ends first.
+func (n *node) inBackground(ctx context.Context, memory int64, f func()) {
 	select {
 	case n.warming <- struct{}{}:
 		defer func() { <-n.warming }()
 	case <-ctx.Done():
-		return false
+		return
 	}
 	for ctx.Err() == nil {
-		if n.cores.lull() && n.memory.take(memory) {
+		if n.memory.take(memory) {
 			defer n.memory.leave(memory)
-			f()
-			return true
+			n.cores.inBackground(f)
+			return
 		}
-		process.Sleep(ctx, lullEvery)
+		process.Sleep(ctx, roomEvery)
 	}
-	return false
 }

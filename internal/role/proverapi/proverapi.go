@@ -38,8 +38,8 @@ var BoundaryCall = rpc.Method[BoundaryRef, []byte]{Path: "/prover/boundary", Cal
 const (
 	// PollTime is the longest that the scheduler holds a poll while it has no news.
 	PollTime = time.Second
-	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler.
-	MaxBulkCalls = 4
+	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler. InLineCalls of them are kept for in-line tasks.
+	MaxBulkCalls, InLineCalls = 8, 4
 	// MaxKept bounds Poll.Kept, and the batches in Poll.KeptStacks.
 	MaxKept = 1000
 	// MaxSuspects bounds Orders.Suspects.
