@@ -1,25 +1,19 @@
 package migrate
 
-import (
-	"context"
-	"time"
-)
-
-// filingTime bounds what filing adds to the stop. The scheduler files whatever is left, while the cluster serves.
-const filingTime = 20 * time.Second
+import "context"
 
 // fileEndedJobs moves the records that the earlier releases kept in the ledger into the log. Each segment's move is one atomic step.
+//
+// The bucket has no other record of a job that ended under release 0.2.0, so one that was left in the database would be lost with it.
 func fileEndedJobs(ctx context.Context, m *migration) error {
-	total := 0
-	for began := time.Now(); time.Since(began) < filingTime; {
-		filed, err := patiently(ctx, func(ctx context.Context) (int, error) { return m.vault.FileJobs(ctx, 1) })
-		if err != nil {
+	return untilNone(ctx, func(ctx context.Context) (int, error) { return m.vault.FileJobs(ctx, 1) })
+}
+
+// untilNone repeats some work, which returns how much it found to do.
+func untilNone(ctx context.Context, work func(context.Context) (int, error)) error {
+	for {
+		if found, err := patiently(ctx, work); err != nil || found == 0 {
 			return err
 		}
-		if total += filed; filed == 0 {
-			return nil
-		}
 	}
-	m.note("The records of %d ended jobs have moved into the log. The scheduler will move the rest.", total)
-	return nil
 }

@@ -28,4 +28,6 @@ The second copy of open work is the synchronous standby, and a go-on is for when
 **In 0.3.1** an independent reading of the limits showed that this one could be cured. Open work now has [copies in the bucket](../../copies-of-open-work.md), from which a go-on or a restore opens it again. That page has the cost.
 `TestAnOpenRequestOutlastsItsDatabase`, `TestOpenWorkOutlastsTwoLossesOfItsDatabase` and `TestWorkThatAnotherGatewayConfirmsOutlastsItsDatabase` failed before.
 
-**What is left.** A job that ended under 0.2.0, and has not been filed since, has no record in the bucket. If the database is lost, its lines keep their results and the job answers 410. `TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase` is expected to fail.
+**The last of it.** A job that ended under 0.2.0 has no record in the bucket until it is filed. `store migrate` filed for 20 s and left the rest to the scheduler, which never files the last 31. It now files them all, before any node of this release can run.
+`TestEveryEndedJobIsFiledHoweverLongThatTakes` covers the loop, and was not run against the old one. `TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase` now files as the migration does, and fails without that.
+The stop grows with the jobs that were never filed, by [about a second for 7,000](../../filing-jobs.md). A cluster that has run 0.3.0 has almost none.

@@ -20,7 +20,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store/external"
 	"github.com/sliceproof/sliceproof/internal/storage/store/external/blobs"
 	"github.com/sliceproof/sliceproof/internal/storage/store/storetest"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func countRows(t *testing.T, config *cluster.Config, table string) (count int) {
@@ -478,12 +477,12 @@ func TestGoOnRefusesADumpThatWasCutOffAfterItsRows(t *testing.T) {
 
 func TestAFinishedJobOfTheEarlierReleaseOutlastsItsDatabase(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "R2")
 	config := found(t, shared.Primary)
 	s := open(t, config)
 	j := acceptJob(t, s, "night", storetest.Activate(t.Context(), s, "v1"), 1)
 	decideLines(t, s, j, 10, 1)
-	lose(t, config, "jobs/", copies) // which release 0.2.0 did not write
+	lose(t, config, "jobs/", copies)  // which release 0.2.0 did not write
+	storetest.FileAll(t.Context(), s) // as the migration does, before any node of this release can run
 	emptyDatabase(t, config)
 	if check(goOn(t, config)); must(open(t, config).Job(t.Context(), j.Key)).Lost {
 		t.Error("the job is lost")
