@@ -59,7 +59,7 @@ func (f modelFile) load(con *console) (*model.Model, error) {
 		return m, err
 	}
 	if err := takesCodes(file.File); err != nil {
-		return nil, fmt.Errorf("%s: %w. If the table has the codes of training, add --codes", f.File, err)
+		return nil, needsCodesFlag(f.File, err)
 	}
 	return m, nil
 }

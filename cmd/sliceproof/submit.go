@@ -53,6 +53,7 @@ type submitCmd struct {
 	Format string `hidden:"" enum:",arrays" default:""`
 
 	tableFlags
+	codesFlag
 	tenantFlags
 }
 
@@ -120,6 +121,9 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
 		}
 		cards, err := fetchAlike(ctx, *config, config.Pinned[c.Name], c.Out)
+		if err == nil && c.doubts(c.File) {
+			err = refuseCodes(ctx, *config, commitmentsOf(cards))
+		}
 		if ctx.Err() != nil {
 			return errSubmitInterrupted
 		}

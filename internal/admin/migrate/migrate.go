@@ -2,7 +2,7 @@
 //
 // It promises to change no card, outcome, receipt or segment's hash, and to delete only what it has encrypted or prepared. Each step
 // looks at what there is, and does only what is missing. So it may be killed and run again, and run after any upgrade. Only the steps
-// for release 0.1.0 read the log, so the stop does not grow with the results.
+// for release 0.1.0 read the log, so the stop does not grow with the results. It grows with the versions, and with the jobs that have not been filed.
 // It may import deploy, the stores, and all that compiles a model.
 package migrate
 
@@ -41,6 +41,7 @@ var steps = []step{
 	switchToSuccessors,
 	dropUnneededSuccessors,
 	warnOfEarlierPreparations,
+	noteCodes,
 	addRoles,
 	drawBackupKey,
 	useThisProgram,

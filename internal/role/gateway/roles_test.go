@@ -32,7 +32,7 @@ var mayCall = map[string][]string{
 	"tenant auditor admin": {"GET /v1/checkpoint", "GET /v1/consistency", "GET /v1/loss", "GET /v1/tile/{level}/{index...}"},
 	"auditor admin":        {"GET /v1/segments/{number}", "GET /v1/expiry"},
 	"tenant owner auditor admin": {
-		"GET /v1/models", "GET /v1/models/{commitment}/card", "GET /v2/models/{name}", "GET /v2/models/{name}/ready",
+		"GET /v1/models", "GET /v1/models/{commitment}/card", "GET /v1/models/{commitment}/codes", "GET /v2/models/{name}", "GET /v2/models/{name}/ready",
 		"GET /v2/models/{name}/versions/{version}", "GET /v2/models/{name}/versions/{version}/ready", "gRPC ModelMetadata", "gRPC ModelReady",
 	},
 	"owner admin": {
@@ -212,7 +212,8 @@ func TestAPrivateNameIsHiddenFromOtherTenants(t *testing.T) {
 	// Each answer must be the one that a name which nobody has published gets.
 	unknown := strings.NewReplacer("fraud", "other", version, hashOf(""))
 	for _, c := range [][2]string{
-		{"GET /v1/models/" + version + "/card"}, {"GET /v2/models/fraud"}, {"GET /v2/models/fraud/ready"}, {"GET /v2/models/fraud/versions/" + hashOf("1")},
+		{"GET /v1/models/" + version + "/card"}, {"GET /v1/models/" + version + "/codes"},
+		{"GET /v2/models/fraud"}, {"GET /v2/models/fraud/ready"}, {"GET /v2/models/fraud/versions/" + hashOf("1")},
 		{"PUT /v1/requests/a", claim("1, 2")}, {"PUT /v1/requests/a", claim("1")},
 		{"PUT /v1/requests/a", `{"commitments": ["` + hashOf("1") + `"], ` + claim("1, 2")[1:]},
 		{"POST /v2/models/fraud/infer", rows}, {"POST /v2/models/fraud/versions/" + hashOf("1") + "/infer", rows},

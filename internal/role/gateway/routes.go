@@ -116,6 +116,7 @@ func (h handlers) routes() []route {
 
 		{"GET", "/v1/models", members, h.models.List},
 		{"GET", "/v1/models/{commitment}/card", members, h.models.Card},
+		{"GET", "/v1/models/{commitment}/codes", members, h.models.Codes},
 		{"GET", "/v1/checkpoint", checkers, h.log.Checkpoint},
 		{"GET", "/v1/consistency", checkers, h.log.Consistency},
 		{"GET", "/v1/loss", checkers, h.log.Loss},

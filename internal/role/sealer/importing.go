@@ -70,12 +70,14 @@ func (n *node) importModel(w http.ResponseWriter, r *http.Request) {
 	defer n.spending.endImport()
 	shelf := model.NewShelf(n.heldBytes())
 	defer shelf.Close()
+	codes, _, _ := importer.FirstCode(io.NewSectionReader(upload, 0, upload.Size()), importer.Options{Room: n.importRoom(upload)})
 	m, manifest, err := n.compile(r, card, upload, shelf)
 	if err != nil {
 		refuseImport(w, err)
 		return
 	}
-	w.Write(slices.Concat(sealerapi.Length(len(manifest)), manifest, sealerapi.Length(int(upload.Size())))) // if this fails, so does the rest
+	// If this write fails, so does the rest.
+	w.Write(slices.Concat(sealerapi.Length(len(manifest)), manifest, sealerapi.Length(len(codes)), []byte(codes), sealerapi.Length(int(upload.Size()))))
 	_, err = io.CopyBuffer(struct{ io.Writer }{w}, io.NewSectionReader(upload, 0, upload.Size()), make([]byte, 1<<20))
 	if upload.Close(); err != nil || m.Encode(w) != nil {
 		panic(http.ErrAbortHandler) // so that the reply does not look whole
@@ -134,11 +136,15 @@ func (n *node) receive(body io.Reader, upload *scratch.File) (*receipt.Card, err
 	return receipt.ParseCard(data)
 }
 
+func (n *node) importRoom(upload *scratch.File) int {
+	return int(n.heapBytes/2) - min(int(upload.Size()), n.heldBytes())
+}
+
 func (n *node) compile(r *http.Request, card *receipt.Card, upload *scratch.File, shelf *model.Shelf) (_ *model.Model, manifest []byte, err error) {
 	defer model.CatchDisk(&err)
 	size, query := int(upload.Size()), r.URL.Query()
 	m, err := importer.ImportFile(io.NewSectionReader(upload, 0, upload.Size()), importer.Options{
-		Room: int(n.heapBytes/2) - min(size, n.heldBytes()), Shelf: shelf,
+		Room: n.importRoom(upload), Shelf: shelf,
 		Earlier: query.Has(sealerapi.Known) && card.Importer == importer.Version,
 	})
 	if err == nil && query.Has(sealerapi.Stored) && !m.Matches(card) {

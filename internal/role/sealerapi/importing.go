@@ -13,7 +13,8 @@ import (
 )
 
 // A gateway passes an upload to a sealer, and what comes back to the stores, so it never holds a model. The request is
-// a card and then an ONNX file. The reply is the manifest that the sealer has compiled, that file again, and the compiled model.
+// a card and then an ONNX file. The reply is the manifest that the sealer has compiled, the name of an input that has
+// categories' codes or else nothing, that file again, and the compiled model.
 // So nothing is stored of an upload that is refused, and no plan or key is the uploader's. Each part but the last comes after its length.
 
 // ImportPath is where a sealer takes an import, from a gateway only.

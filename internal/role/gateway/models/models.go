@@ -33,6 +33,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/remote"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/storage/vault"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -99,27 +100,49 @@ func (h *Handler) List(c *call.Call) error {
 
 // Card sends the card of a published version.
 func (h *Handler) Card(c *call.Call) error {
-	errNoVersion := problem.New(problem.NotFound, "no published version that you may use has that commitment")
-	commitment, err := receipt.ParseDigest(c.R.PathValue("commitment"))
-	if err != nil {
-		return errNoVersion
-	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	allowed, err := h.mayRead(ctx, commitment, h.Lease.Tokens.Limits(c.Tenant))
-	if err == nil && !allowed {
-		allowed, err = h.hasUsed(ctx, c, commitment)
-	}
+	commitment, err := h.askedVersion(ctx, c)
 	if err != nil {
 		return err
-	} else if !allowed {
-		return errNoVersion
 	}
 	card, err := h.Catalog.Card(ctx, commitment)
 	if err != nil {
 		return err
 	}
 	return c.Send(http.StatusOK, "application/json", card.Bytes())
+}
+
+// Codes says whether a published version takes a categorical column's codes.
+func (h *Handler) Codes(c *call.Call) error {
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	commitment, err := h.askedVersion(ctx, c)
+	if err != nil {
+		return err
+	}
+	taken, err := modelfile.TakesCodes(ctx, h.Stores, commitment)
+	if err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, api.Codes{Commitment: commitment, Taken: taken})
+}
+
+// askedVersion returns the version in the call's path, if the caller may know of it.
+func (h *Handler) askedVersion(ctx context.Context, c *call.Call) (receipt.Digest, error) {
+	errNoVersion := problem.New(problem.NotFound, "no published version that you may use has that commitment")
+	commitment, err := receipt.ParseDigest(c.R.PathValue("commitment"))
+	if err != nil {
+		return commitment, errNoVersion
+	}
+	allowed, err := h.mayRead(ctx, commitment, h.Lease.Tokens.Limits(c.Tenant))
+	if err == nil && !allowed {
+		allowed, err = h.hasUsed(ctx, c, commitment)
+	}
+	if err == nil && !allowed {
+		err = errNoVersion
+	}
+	return commitment, err
 }
 
 // hasUsed reports whether the query names one of the caller's requests or jobs that has a version. Its receipts hold the card anyway.

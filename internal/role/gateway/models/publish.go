@@ -111,7 +111,11 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, s
 		return v, err
 	}
 	defer h.storing.Release(1)
-	manifest, err := u.manifest()
+	manifest, err := u.next()
+	if err != nil {
+		return v, err
+	}
+	codes, err := u.next()
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return v, err
 	}
@@ -149,6 +153,11 @@ func (h *Handler) storeVersion(c *call.Call, sealer cluster.Peer, name string, s
 	}
 	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since those may have used up the time
 	defer cancel()
+	if len(codes) > 0 {
+		if err := modelfile.NoteCodes(ctx, h.Stores, commitment); err != nil {
+			return v, err
+		}
+	}
 	files := map[string][]byte{store.ManifestFile: manifest, store.CardFile: u.card.Bytes()}
 	for name, data := range files {
 		if has(name) {

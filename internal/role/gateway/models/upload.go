@@ -146,8 +146,8 @@ func cardIn(manifest io.Reader) (*receipt.Card, error) {
 	return card, nil
 }
 
-// manifest comes first in the reply.
-func (u *upload) manifest() ([]byte, error) {
+// next returns the reply's next part, which must be a small one.
+func (u *upload) next() ([]byte, error) {
 	part, err := sealerapi.NextPart(u.reply)
 	if err != nil {
 		return nil, err
