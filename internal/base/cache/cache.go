@@ -11,22 +11,22 @@ import (
 	"time"
 )
 
-// maxLoads bounds a lane's loads in progress, and with them the memory and the
+// maxLoads bounds a queue's loads in progress, and with them the memory and the
 // cores that callers can take by asking for what it doesn't hold.
 const maxLoads = 4
 
-// A Lane is a queue of loads, of which maxLoads are in progress at once. Loads that may be slow get one of their own, so that they hold up no others.
-type Lane chan struct{}
+// A Queue has loads, of which maxLoads are in progress at once. Loads that may be slow get one of their own, so that they hold up no others.
+type Queue chan struct{}
 
-// NewLane returns an empty one.
-func NewLane() Lane { return make(Lane, maxLoads) }
+// NewQueue returns an empty one.
+func NewQueue() Queue { return make(Queue, maxLoads) }
 
 // A Cache holds values up to a total size, and evicts the one
 // least recently used. Callers that miss together share one load.
 type Cache[K comparable, V any] struct {
 	capacity int
 	loadTime time.Duration
-	lane     Lane
+	queue    Queue
 
 	mu      sync.Mutex
 	entries map[K]*entry[K, V]
@@ -45,13 +45,13 @@ type entry[K comparable, V any] struct {
 
 // New returns a cache that gives each load loadTime, its wait for the other loads included. Zero is for loads that have a bound of their own.
 func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
-	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, lane: NewLane(), entries: map[K]*entry[K, V]{}}
+	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, queue: NewQueue(), entries: map[K]*entry[K, V]{}}
 }
 
 // Get returns key's value, calling load for it and its size if need be. An error
 // is not remembered.
 func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
-	return c.GetIn(ctx, c.lane, key, load)
+	return c.GetIn(ctx, c.queue, key, load)
 }
 
 // GetAtOnce is Get for a load that waits for no other. The load must itself bound what it takes, as by its bytes.
@@ -59,15 +59,15 @@ func (c *Cache[K, V]) GetAtOnce(ctx context.Context, key K, load func(context.Co
 	return c.GetIn(ctx, nil, key, load)
 }
 
-// GetIn is Get for a load that is to wait in another lane than the cache's own. It shares any load of the key that has begun.
-func (c *Cache[K, V]) GetIn(ctx context.Context, lane Lane, key K, load func(context.Context) (V, int, error)) (value V, err error) {
+// GetIn is Get for a load that is to wait in another queue than the cache's own. It shares any load of the key that has begun.
+func (c *Cache[K, V]) GetIn(ctx context.Context, queue Queue, key K, load func(context.Context) (V, int, error)) (value V, err error) {
 	c.mu.Lock()
 	e := c.entries[key]
 	switch {
 	case e == nil:
 		e = &entry[K, V]{key: key, loaded: make(chan struct{})}
 		c.entries[key] = e
-		go c.fill(e, lane, load)
+		go c.fill(e, queue, load)
 	case e.element != nil:
 		c.order.MoveToFront(e.element)
 	}
@@ -78,6 +78,18 @@ func (c *Cache[K, V]) GetIn(ctx context.Context, lane Lane, key K, load func(con
 		return e.value, e.err
 	case <-ctx.Done():
 		return value, ctx.Err()
+	}
+}
+
+// Put keeps a value that the caller has at hand, unless the key has one or is being loaded.
+func (c *Cache[K, V]) Put(key K, value V, size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries[key] == nil {
+		e := &entry[K, V]{key: key, loaded: make(chan struct{}), value: value, size: size}
+		close(e.loaded)
+		c.entries[key] = e
+		c.keep(e)
 	}
 }
 
@@ -113,20 +125,20 @@ func (c *Cache[K, V]) Touch(key K) (size int) {
 
 // fill has a context of its own, so that the first caller's hanging up doesn't
 // fail the others.
-func (c *Cache[K, V]) fill(e *entry[K, V], lane Lane, load func(context.Context) (V, int, error)) {
+func (c *Cache[K, V]) fill(e *entry[K, V], queue Queue, load func(context.Context) (V, int, error)) {
 	defer close(e.loaded)
 	ctx, cancel := context.Background(), func() {}
 	if c.loadTime > 0 {
 		ctx, cancel = context.WithTimeout(ctx, c.loadTime)
 	}
 	defer cancel()
-	if lane == nil {
-		lane = make(Lane, 1)
+	if queue == nil {
+		queue = make(Queue, 1)
 	}
 	select {
-	case lane <- struct{}{}:
+	case queue <- struct{}{}:
 		e.value, e.size, e.err = load(ctx)
-		<-lane
+		<-queue
 	case <-ctx.Done():
 		e.err = ctx.Err()
 	}
@@ -140,6 +152,10 @@ func (c *Cache[K, V]) fill(e *entry[K, V], lane Lane, load func(context.Context)
 		delete(c.entries, e.key)
 		return
 	}
+	c.keep(e)
+}
+
+func (c *Cache[K, V]) keep(e *entry[K, V]) {
 	e.element = c.order.PushFront(e)
 	for c.size += e.size; c.size > c.capacity && c.order.Len() > 1; {
 		c.evict(c.order.Back())

@@ -128,10 +128,11 @@ func newGateway(
 	versions := catalog.New(stores)
 	g.results = results.NewReader(results.Config{
 		Stores: stores, Open: stores.Open, Index: stores, Retention: stores, Catalog: versions, Log: log, VerifySeal: receipt.Statement.Verify,
-		Stopping: g.stopping, Stopped: g.stopped,
+		Stopping: g.stopping, Stopped: g.stopped, StoredKeys: stores.StoredKeys,
 	})
 	stores.Bodies = g.results.Body
 	signed := translog.New(stores, stores.Bodies, versions.Card, func() []note.Signer { return credentials.Keys().LogSigners() })
+	g.results.OnHeading = signed.Learn
 	counts := metrics.New(registry, g.resources, g.results, log)
 	g.intake = &intake.Intake{
 		Stores: stores, Catalog: versions, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits, SaltKeys: stores,

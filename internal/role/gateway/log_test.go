@@ -67,8 +67,8 @@ type headlessStores struct{ store.Store }
 
 func (headlessStores) Head(context.Context) (uint64, error) { return 0, store.ErrUnavailable }
 
-func (headlessStores) WaitHead(context.Context, uint64) (uint64, error) {
-	return 0, store.ErrUnavailable
+func (headlessStores) WaitHead(context.Context, uint64) (store.News, error) {
+	return store.News{}, store.ErrUnavailable
 }
 
 func TestARestartedGatewayProvesConsistencyWithNoQuorum(t *testing.T) {

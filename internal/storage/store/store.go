@@ -97,8 +97,8 @@ type Log interface {
 	// Head returns the number of the last segment.
 	Head(ctx context.Context) (uint64, error)
 	// WaitHead waits until the number of the last segment differs from after, which must be a number that the log
-	// has had. The number that it returns may already be out of date.
-	WaitHead(ctx context.Context, after uint64) (uint64, error)
+	// has had. The head that it returns may already be out of date.
+	WaitHead(ctx context.Context, after uint64) (News, error)
 	// Segment returns a segment that the caller knows to exist. Its hash never changes, but it may have been thinned.
 	Segment(ctx context.Context, number uint64) (*Segment, error)
 	Headings

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -39,11 +40,15 @@ func (l *Log) reader(ctx context.Context) tlog.HashReaderFunc {
 	}
 }
 
-func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
-	known := l.hashes
+func (l *Log) known(s subtree) *lru.Cache[subtree, tlog.Hash] {
 	if s.level >= cachedLevel {
-		known = l.largeHashes
+		return l.largeHashes
 	}
+	return l.hashes
+}
+
+func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
+	known := l.known(s)
 	h, ok := known.Get(s)
 	switch {
 	case ok:
@@ -59,6 +64,44 @@ func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
 		known.Add(s, h)
 	}
 	return h, err
+}
+
+// Learn takes the heading of a segment that has just been committed, and computes the hashes that it completes. The segment's
+// inclusion files then need no call to the stores, and none of them waits while a large subtree's hash is stored.
+func (l *Log) Learn(h store.Heading) {
+	if h.Format1 {
+		return
+	}
+	b := blockOf(h.SegmentHeader)
+	l.blocks.Put(h.Number, b, b.size())
+	s, hash := subtree{0, int64(h.Number - 1)}, b.Hash()
+	for l.known(s).Add(s, hash); s.index%2 == 1; l.known(s).Add(s, hash) {
+		left, ok := l.known(s).Get(subtree{s.level, s.index - 1})
+		if !ok {
+			return
+		}
+		if s, hash = (subtree{s.level + 1, s.index / 2}), tlog.NodeHash(left, hash); s.level >= cachedLevel {
+			go l.putCached(context.Background(), cachedName(s.level, h.Hash), hash)
+		}
+	}
+}
+
+// putCached may fail. The next gateway to need the hash then tries again.
+func (l *Log) putCached(ctx context.Context, name string, h tlog.Hash) {
+	l.writing.try(ctx, func(ctx context.Context) error { return l.stores.PutCached(ctx, store.Digest{}, name, h[:]) })
+}
+
+// LeafHashes returns those of the entries after one size of the log, up to another, if it has them all in memory. Otherwise it returns nil.
+func (l *Log) LeafHashes(from, to uint64) []byte {
+	hashes := make([]byte, 0, (to-from)*tlog.HashSize)
+	for index := from; index < to; index++ {
+		h, ok := l.hashes.Peek(subtree{0, int64(index)})
+		if !ok {
+			return nil
+		}
+		hashes = append(hashes, h[:]...)
+	}
+	return hashes
 }
 
 func (l *Log) entryHash(ctx context.Context, segment uint64) (tlog.Hash, error) {
@@ -139,8 +182,8 @@ func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
 		return tlog.Hash(cached), nil
 	}
 	h, err := l.hashHalves(ctx, s)
-	if err == nil { // if that fails, the next gateway to need it tries again
-		l.writing.try(ctx, func(ctx context.Context) error { return l.stores.PutCached(ctx, store.Digest{}, name, h[:]) })
+	if err == nil {
+		l.putCached(ctx, name, h)
 	}
 	return h, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -155,6 +156,24 @@ func (v *Vault) Places(ctx context.Context, tenant string, ids []string, atOnce 
 	return places, reading.Wait()
 }
 
+// StoredKeys returns the keys under which the stores announce some of a tenant's requests or jobs. It returns nil if it can't tell,
+// as while some may be stored in the clear. It makes no call.
+func (v *Vault) StoredKeys(tenant string, ids []string) []store.Key {
+	ring := v.known()
+	if ring == nil || ring.Record().PlainIDs {
+		return nil
+	}
+	own, err := keyOf(ring, tenant)
+	if err != nil {
+		return nil
+	}
+	keys := make([]store.Key, len(ids))
+	for i, id := range ids {
+		keys[i], _ = own.hash(store.Key{Tenant: tenant, ID: id})
+	}
+	return keys
+}
+
 // readStored returns what the stores say of a request, and whether they were asked for its ID in the clear.
 func (v *Vault) readStored(ctx context.Context, key store.Key) (status store.Status, plain bool, _ error) {
 	ring, err := v.readingRing(ctx)
@@ -198,7 +217,7 @@ func (v *Vault) showStatus(ctx context.Context, key store.Key, status store.Stat
 	return status, nil
 }
 
-// Decide is Finish for a draft. It returns about how many bytes it has stored.
+// Decide is Finish for a draft, in the lane of ctx. It returns about how many bytes it has stored.
 func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now time.Time) (stored int, _ error) {
 	ring, err := v.WritingRing(ctx)
 	if err := cmp.Or(err, d.Check()); err != nil {
@@ -213,7 +232,7 @@ func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now 
 		if err != nil {
 			return 0, err
 		}
-		f.Batches, f.Incarnation = batches, incarnation
+		f.Batches, f.Incarnation, f.Lane = batches, incarnation, service.LaneOf(ctx)
 		if err = v.finishFresh(ctx, f); errors.Is(err, store.ErrStale) {
 			now, dated = now.Add(time.Since(dated)), time.Now()
 			latest = now

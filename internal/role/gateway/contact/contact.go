@@ -179,8 +179,8 @@ func (s *Stores) Head(ctx context.Context) (uint64, error) {
 	return unless(ctx, &s.quorum, s.Store.Head)
 }
 
-func (s *Stores) WaitHead(ctx context.Context, after uint64) (uint64, error) {
-	return unless(ctx, &s.quorum, func(ctx context.Context) (uint64, error) { return s.Store.WaitHead(ctx, after) })
+func (s *Stores) WaitHead(ctx context.Context, after uint64) (store.News, error) {
+	return unless(ctx, &s.quorum, func(ctx context.Context) (store.News, error) { return s.Store.WaitHead(ctx, after) })
 }
 
 func (s *Stores) Segment(ctx context.Context, number uint64) (*store.Segment, error) {

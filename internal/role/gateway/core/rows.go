@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -44,6 +45,9 @@ type Rows struct {
 
 	pins  Pins
 	until time.Time
+	// after is a length that the log had before the rows were found to be open, if located is set.
+	after   uint64
+	located bool
 }
 
 // TakesRows reports whether a version has a batch dimension, along which SubmitRows divides a table.
@@ -58,6 +62,7 @@ func (co *Core) SubmitRows(c *caller.Caller, format Format) (*Rows, error) {
 		return nil, err
 	}
 	rows.until = time.Now().Add(c.Wait)
+	rows.after, rows.located = co.results.Cursor()
 	accepted, err := co.intake.SubmitRows(c.Context(), rows.ID, submissions, func(known store.Header) error {
 		return co.checkAccepted(c, rows.pins, known)
 	})
@@ -150,8 +155,12 @@ func (co *Core) awaitRow(c *caller.Caller, rows *Rows, r *Request) (err error) {
 		return err
 	}
 	key := r.Status.Header.Key
-	if r.Status.State == store.Open {
-		err = r.update(co.results.WaitOut(c.Context(), key, rows.until))
+	switch ctx := results.WaitingOut(c.Context()); {
+	case r.Status.State != store.Open:
+	case rows.located:
+		err = r.update(co.results.Await(ctx, r.Status, rows.after, rows.until))
+	default:
+		err = r.update(co.results.Wait(ctx, key, rows.until))
 	}
 	if errors.Is(err, store.ErrExpired) {
 		return err

@@ -31,14 +31,15 @@ const (
 	LineIndexBytes    = 8 << 20
 	SegmentCacheBytes = 256 << 20
 	HeldSegmentBytes  = 128 << 20 // of those that long answers are being made of, which may have left that cache
+	InLineReadBytes   = 16 << 20  // of the in-line segments that are being read
 
-	// otherBytes are the log's caches, the lobby, and package results' outlines and latest statuses.
-	otherBytes = (32 + 4 + 4 + 4) << 20
+	// otherBytes are the log's caches, the lobby, and package results' outlines, announcements and latest statuses.
+	otherBytes = (32 + 4 + 4 + 4 + 4) << 20
 
-	// What is left is for the collector, and for the twelve segments at most that are being read, verified or disclosed.
+	// What is left is for the collector, and for the sixteen ordinary segments at most that are being read, verified or disclosed.
 	// This does not compile if the parts leave less than 128 MiB.
 	_ uint = HeapBytes - 128<<20 - TenantBytes - StrangerBytes - BacklogBytes - ParseBytes - MaxManifest -
-		CardCacheBytes - LineIndexBytes - SegmentCacheBytes - HeldSegmentBytes - otherBytes
+		CardCacheBytes - LineIndexBytes - SegmentCacheBytes - HeldSegmentBytes - InLineReadBytes - otherBytes
 )
 
 // What each thing is charged, besides the bytes of its headers and body.

@@ -27,6 +27,7 @@ type Handler struct {
 	Warn func(message string, args ...any)
 
 	hashing quota.TenantLock
+	sent    sentSeals
 }
 
 // Get sends a request's outcome, or says that it is still open.

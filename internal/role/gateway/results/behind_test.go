@@ -42,7 +42,7 @@ func (l *heavyLog) readerAt(head uint64) *Reader {
 }
 
 func waitFor(ctx context.Context, r *Reader, tenant string, segment, after uint64) (uint64, []store.Status, error) {
-	return r.WaitAny(ctx, tenant, []string{fmt.Sprint(segment)}, after, time.Now().Add(time.Minute))
+	return r.Query(tenant, []string{fmt.Sprint(segment)}).Wait(ctx, after, time.Now().Add(time.Minute))
 }
 
 // If each read the log for itself, they would push each other's segments out of the cache and never catch up.
@@ -120,14 +120,14 @@ func TestAWaitThatIsBehindReadsNoSegmentAgainThatLacksItsTenant(t *testing.T) {
 	l := &heavyLog{}
 	r := l.readerAt(head)
 	for i := range 50 {
-		if after, _, err := r.Search(t.Context(), fmt.Sprint("small-", i), []string{"1"}, 0, head); after != head || err != nil {
+		if after, _, err := r.Query(fmt.Sprint("small-", i), []string{"1"}).Search(t.Context(), 0, head); after != head || err != nil {
 			t.Fatalf("the search came to %d: %v", after, err)
 		}
 	}
 	if l.reads.Load() != head {
 		t.Errorf("%d segments took %d reads", head, l.reads.Load())
 	}
-	if after, found, err := r.Search(t.Context(), "c", []string{"7"}, 0, head); after != 7 || len(found) != 1 {
+	if after, found, err := r.Query("c", []string{"7"}).Search(t.Context(), 0, head); after != 7 || len(found) != 1 {
 		t.Errorf("a tenant that is in them came to %d, with %d outcomes: %v", after, len(found), err)
 	}
 }

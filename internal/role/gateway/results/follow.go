@@ -3,46 +3,66 @@ package results
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// A change is the next thing that the follower has to tell the waits.
+// A change is the next thing of some kind that the follower has to tell.
 type change struct {
 	done chan struct{}
 	// lost is set before done is closed. It says that the follower has lost track of the log.
 	lost bool
 }
 
-// announce wakes every wait.
-func (r *Reader) announce(lost bool) {
-	c := r.next.Swap(&change{done: make(chan struct{})})
-	c.lost = lost
-	close(c.done)
+// changes wakes all that wait for the next change.
+type changes struct{ atomic.Pointer[change] }
+
+func (cs *changes) tell(lost bool) {
+	if c := cs.Swap(&change{done: make(chan struct{})}); c != nil {
+		c.lost = lost
+		close(c.done)
+	}
 }
 
 // Follow wakes the waits as segments are committed, until ctx ends.
 func (r *Reader) Follow(ctx context.Context) {
+	ctx = service.WithLane(ctx, service.InLine)
 	var seen uint64
 	for ctx.Err() == nil {
-		head, err := r.nextHead(ctx, seen)
-		if err != nil || head < seen { // stores that have gone back are about to stop
+		news, err := r.nextNews(ctx, seen)
+		if err != nil || news.Head < seen { // stores that have gone back are about to stop
 			// Their own reads will fail too, and send the callers to another gateway.
 			if ctx.Err() == nil {
-				r.announce(true)
+				r.unforeseen.tell(true)
 			}
 			process.Sleep(ctx, time.Second)
-			continue
+		} else if news.Head > seen {
+			r.hear(news)
+			seen = news.Head
 		}
-		r.noteHead(head)
-		if head > seen {
-			r.announce(false)
-		}
-		seen = head
 	}
+}
+
+// hear keeps the order of steps that watch.go asks for.
+func (r *Reader) hear(news store.News) {
+	announced := make([]*announcement, len(news.Announcements))
+	for i, a := range news.Announcements {
+		announced[i] = summarize(a)
+		r.announced.add(announced[i])
+		if r.OnHeading != nil {
+			r.OnHeading(a.Heading)
+		}
+	}
+	r.noteHead(news.Head)
+	if !r.watches.ring(news.Head, announced) {
+		r.unforeseen.tell(false)
+	}
+	r.grown.tell(false)
 }
 
 func (r *Reader) noteHead(head uint64) {
@@ -51,21 +71,22 @@ func (r *Reader) noteHead(head uint64) {
 	}
 }
 
-// nextHead waits a while for the log to change. Silence may also mean that the
+// nextNews waits a while for the log to change. Silence may also mean that the
 // gateway is cut off, or hears only from a store that is, so it then asks a majority.
-func (r *Reader) nextHead(ctx context.Context, seen uint64) (uint64, error) {
+func (r *Reader) nextNews(ctx context.Context, seen uint64) (store.News, error) {
 	const silence = 3 * time.Second
 	quiet, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	if head, err := r.Stores.WaitHead(quiet, seen); err == nil {
-		return head, nil
+	if news, err := r.Stores.WaitHead(quiet, seen); err == nil {
+		return news, nil
 	}
 	if r.Idle() {
-		return seen, nil
+		return store.News{Head: seen}, nil
 	}
 	asking, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
-	return r.Stores.Head(asking)
+	head, err := r.Stores.Head(asking)
+	return store.News{Head: head}, err
 }
 
 // Head returns the number of the last segment that this gateway knows of.
@@ -97,7 +118,7 @@ func (r *Reader) Reach(ctx context.Context, segment uint64) error {
 	defer cancel()
 	asked := make(chan error, 1)
 	ask := sync.OnceFunc(func() { go func() { asked <- r.AskHead(ctx) }() })
-	for next := r.next.Load(); r.head.Load() < segment; next = r.next.Load() {
+	for next := r.grown.Load(); r.head.Load() < segment; next = r.grown.Load() {
 		ask()
 		select {
 		case <-next.done:

@@ -10,11 +10,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// AwaitLine reads a job's status again, and whenever its tenant has new outcomes, until a line is decided, the job has ended,
+// AwaitLine reads a job's status again, and whenever it may have new outcomes, until a line is decided, the job has ended,
 // or the time is up. If the job expires meanwhile it returns store.ErrNotFound, though another may have its name.
 func (r *Reader) AwaitLine(ctx context.Context, job *store.JobStatus, line int, until time.Time) (*store.JobStatus, error) {
 	key, number := job.Key, job.Number
-	err := r.AwaitTenant(ctx, key.Tenant, until, func(ctx context.Context) (_ bool, err error) {
+	err := r.readAsLogGrows(ctx, r.interestIn(key.Tenant, []string{key.ID}), until, func(ctx context.Context) (_ bool, err error) {
 		if job, err = r.Stores.Job(ctx, key); err == nil && job.Number != number {
 			err = store.ErrNotFound
 		}

@@ -127,29 +127,52 @@ type verifiedBatch struct {
 	tree *receipt.Tree
 }
 
-// verified returns a result's batch. It lets go of the segment while it waits for its turn, and so must its caller. Reading is
-// quicker than verifying, so the calls for old results would otherwise queue here, each with a segment that the cache has let go.
+// verified returns a result's batch. A new in-line segment waits for no turn: there are few of those, and each is verified once.
+//
+// For any other, verified lets go of the segment while it waits, and so must its caller. Reading is quicker than
+// verifying, so the calls for old results would otherwise queue here, each with a segment that the cache has let go.
 func (r *Reader) verified(ctx context.Context, s *segment, row *body.Row, card *receipt.Card) (verifiedBatch, error) {
 	name, key := batchName{s.Number, row.Batch, row.Header.Model}, row.Header.Key
 	if tree, done := s.trees.Load(name); done {
 		return verifiedBatch{s, tree.(*receipt.Tree)}, nil
 	}
+	if r.inLine(s.Number) != nil {
+		return r.verifyBatch(s, name, key, card)
+	}
 	return r.verifying.Do(ctx, key.Tenant, name, func(ctx context.Context) (verifiedBatch, error) {
 		r.verifiers <- struct{}{}
-		defer func() { <-r.verifiers }()
-		s, err := r.readThroughCache(ctx, name.segment)
-		if err != nil {
-			return verifiedBatch{}, err
+		if s := r.inMemory(ctx, name.segment); s != nil {
+			defer func() { <-r.verifiers }()
+			return r.verifyBatch(s, name, key, card)
 		}
-		tree, err := r.verify(s, key, card)
-		if err != nil {
-			r.withheld.Add(1)
-			r.segments.Remove(s.Number) // another store may have a sound copy
-			return verifiedBatch{}, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
-		}
-		s.trees.Store(name, tree)
-		return verifiedBatch{s, tree}, nil
+		<-r.verifiers // or a few slow reads would stop all verifying
+		return r.readAndVerify(ctx, name, key, card)
 	})
+}
+
+// readAndVerify is for a segment that has left the cache meanwhile. It waits only for others that must be read from the same place.
+func (r *Reader) readAndVerify(ctx context.Context, name batchName, key store.Key, card *receipt.Card) (b verifiedBatch, _ error) {
+	_, err := r.inEitherQueue(ctx, func(q *queue) (*segment, error) {
+		q.rereaders <- struct{}{}
+		defer func() { <-q.rereaders }()
+		s, err := r.readIn(ctx, q, name.segment)
+		if err == nil {
+			b, err = r.verifyBatch(s, name, key, card)
+		}
+		return s, err
+	})
+	return b, err
+}
+
+func (r *Reader) verifyBatch(s *segment, name batchName, key store.Key, card *receipt.Card) (verifiedBatch, error) {
+	tree, err := r.verify(s, key, card)
+	if err != nil {
+		r.withheld.Add(1)
+		r.segments.Remove(s.Number) // another store may have a sound copy
+		return verifiedBatch{}, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
+	}
+	s.trees.Store(name, tree)
+	return verifiedBatch{s, tree}, nil
 }
 
 // verify checks the seal once for all the batches of its stack, since they have one statement.

@@ -29,13 +29,17 @@ type Config struct {
 	Open func(context.Context, *store.Segment) (*body.Body, error)
 	// Index is the vault, or nil if every segment can be read.
 	Index Index
+	// StoredKeys is the vault's. If it is nil, or returns nil, a wait reads each segment with an outcome of its tenant.
+	StoredKeys func(tenant string, ids []string) []store.Key
+	// OnHeading, if it is set, is given each announced heading before any wait hears of that segment.
+	OnHeading func(store.Heading)
 	// Retention is the vault too, or nil if nothing expires.
 	Retention Retention
 	Catalog   *catalog.Catalog
 	Log       *slog.Logger
 	// VerifySeal is receipt.Statement's Verify, except in tests.
 	VerifySeal func(s receipt.Statement, proof []byte) error
-	// Stopping is closed to end every wait but those of WaitOut, and Stopped to end those.
+	// Stopping is closed to end every wait but those that are WaitingOut, and Stopped to end those.
 	Stopping, Stopped <-chan struct{}
 }
 
@@ -65,15 +69,20 @@ type Reader struct {
 	holding   *semaphore.Weighted // counts the bytes of each Hold
 	released  released
 	withheld  atomic.Int64
-	verifiers chan struct{} // holds a token for each batch that is being verified
+	verifiers chan struct{} // holds a token for each ordinary batch that is being verified from the cache
 
 	head   atomic.Uint64         // the last segment that is known of
 	asked  atomic.Bool           // whether AskHead has ever succeeded
 	asking *latest.Value[uint64] // shares a reading of the head among AskHead's callers
-	next   atomic.Pointer[change]
 	waits  atomic.Int64
 
-	atHand, cold lane // for what is not cached
+	announced announcements
+	watches   watches
+	// grown tells of each new head. unforeseen tells all the waits of what rings no watch: a segment that was not announced, or a lost track.
+	grown, unforeseen changes
+
+	inLineReads  *semaphore.Weighted // counts the bytes of the in-line segments that are being read
+	atHand, cold *queue              // for the other segments that are not cached
 	verifying    quota.Loads[batchName, verifiedBatch]
 	searching    quota.TenantLock // held while one segment is searched
 
@@ -92,10 +101,13 @@ func NewReader(config Config) *Reader {
 		lineIndexes: cache.New[jobNumber, lineIndex](limit.LineIndexBytes, lineIndexTime),
 		holding:     semaphore.NewWeighted(limit.HeldSegmentBytes),
 		finders:     semaphore.NewWeighted(maxWorkers),
+		atHand:      newQueue(true),
+		cold:        newQueue(false),
 		verifiers:   make(chan struct{}, maxWorkers),
+		inLineReads: semaphore.NewWeighted(limit.InLineReadBytes),
 	}
-	r.atHand.slots, r.atHand.prompt, r.cold.slots = cache.NewLane(), true, cache.NewLane()
-	r.next.Store(&change{done: make(chan struct{})})
+	r.grown.tell(false)
+	r.unforeseen.tell(false)
 	return r
 }
 

@@ -49,7 +49,7 @@ func readerOfLargeSegments(t *testing.T, payload int) (*Reader, *largeSegments, 
 	r := NewReader(Config{Open: inTheClear, Stores: stores})
 	r.noteHead(lastSegment)
 	search := func(after, until uint64) {
-		if _, _, err := r.Search(t.Context(), "alice", nil, after, until); err != nil {
+		if _, _, err := r.Query("alice", nil).Search(t.Context(), after, until); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -82,12 +82,12 @@ func TestTheNewSegmentsLeaveRoomForOldOnes(t *testing.T) {
 func TestATenantSearchesOnOneCore(t *testing.T) {
 	r := readerAt(1)
 	r.searching.Do(t.Context(), "alice", func() error {
-		if after, _, err := r.Search(t.Context(), "bob", nil, 0, MaxSearch); after != 1 {
+		if after, _, err := r.Query("bob", nil).Search(t.Context(), 0, MaxSearch); after != 1 {
 			t.Errorf("her search holds up his: %v", err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		if after, _, _ := r.Search(ctx, "alice", nil, 0, MaxSearch); after > 0 {
+		if after, _, _ := r.Query("alice", nil).Search(ctx, 0, MaxSearch); after > 0 {
 			t.Error("she searches twice at once")
 		}
 		return nil

@@ -3,6 +3,7 @@ package results
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -11,13 +12,24 @@ import (
 // MaxSearch is how many segments one call searches without waiting.
 const MaxSearch = 256
 
-// Search goes through the log until a segment decides any of a tenant's IDs, and returns how far it got, even with an error.
-// That can take a core many milliseconds, so a tenant searches one segment at a time. It holds no lock
+// A Query is for the outcomes of some of a tenant's lone requests.
+type Query struct {
+	reader *Reader
+	interest
+	ids []string
+}
+
+// Query makes no call.
+func (r *Reader) Query(tenant string, ids []string) Query {
+	return Query{r, r.interestIn(tenant, ids), ids}
+}
+
+// Search goes through the log until a segment decides any of the IDs, and returns how far it got, even with an error.
+// An ordinary segment can take a core many milliseconds, so a tenant searches one at a time. It holds no lock
 // while it waits for a segment, or a call that is far behind would make all of the tenant's others fall behind too.
-func (r *Reader) Search(
-	ctx context.Context, tenant string, ids []string, after, until uint64,
-) (_ uint64, statuses []store.Status, _ error) {
-	after, _, err := r.search(ctx, tenant, r.deciding(tenant, ids, &statuses), after, until)
+func (q Query) Search(ctx context.Context, after, until uint64) (_ uint64, statuses []store.Status, _ error) {
+	r := q.reader
+	after, _, err := r.search(ctx, q.interest, r.deciding(q.tenant, q.ids, &statuses), after, until)
 	return after, statuses, err
 }
 
@@ -44,7 +56,10 @@ func (r *Reader) deciding(tenant string, ids []string, statuses *[]store.Status)
 				}
 			}
 		}
-		if s != nil {
+		if s != nil && r.inLine(number) != nil {
+			*statuses, err = s.decisions(tenant, own)
+			return len(*statuses) > 0, err
+		} else if s != nil {
 			err = r.searching.Do(ctx, tenant, func() (err error) { *statuses, err = s.decisions(tenant, own); return err })
 			return len(*statuses) > 0, err
 		}
@@ -58,12 +73,22 @@ func (r *Reader) deciding(tenant string, ids []string, statuses *[]store.Status)
 // placesAtOnce is for a wait that asks the index where its IDs are.
 const placesAtOnce = 64
 
-func (r *Reader) search(ctx context.Context, tenant string, sought match, after, until uint64) (_ uint64, found bool, _ error) {
+// search takes a nil match for any segment that may have something of the interest. It then reads no segment that was announced.
+func (r *Reader) search(ctx context.Context, in interest, sought match, after, until uint64) (_ uint64, found bool, _ error) {
+	anyWillDo := sought == nil
+	if anyWillDo {
+		sought = func(_ context.Context, _ uint64, s *segment) (bool, error) {
+			return s == nil || slices.Contains(s.Tenants, in.tenant), nil
+		}
+	}
 	for ; after < min(until, r.head.Load()) && !found; after++ {
-		if r.outlines.lacks(after+1, tenant) {
+		if r.lacks(after+1, in) {
 			continue
 		}
-		gap, err := r.visit(ctx, tenant, after+1, func(s *segment) (err error) { found, err = sought(ctx, after+1, s); return err })
+		if anyWillDo && r.announced.of(after+1) != nil {
+			return after + 1, true, nil
+		}
+		gap, err := r.visit(ctx, in.tenant, after+1, func(s *segment) (err error) { found, err = sought(ctx, after+1, s); return err })
 		if gap == store.ErrGivenUp { // whose IDs stay spent, unlike those of the other gaps
 			found, err = sought(ctx, after+1, nil)
 		}

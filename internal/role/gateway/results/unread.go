@@ -8,16 +8,17 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// passUnread is WaitAny for a search that can't read its next segment. It asks the stores' index where the IDs are. If some are in that
+// passUnread is Wait for a search that can't read its next segment. It asks the stores' index where the IDs are. If some are in that
 // segment it stays before it, and returns what the next one decides of the others. It reports whether it has got any further.
-func (r *Reader) passUnread(ctx context.Context, tenant string, ids []string, after uint64) (_ uint64, _ []store.Status, ok bool) {
+func (q Query) passUnread(ctx context.Context, after uint64) (_ uint64, _ []store.Status, ok bool) {
+	r := q.reader
 	head := r.head.Load()
 	if after >= head || r.Index == nil {
 		return after, nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime/4)
 	defer cancel()
-	places, err := r.Index.Places(ctx, tenant, ids, placesAtOnce)
+	places, err := r.Index.Places(ctx, q.tenant, q.ids, placesAtOnce)
 	if err != nil {
 		return after, nil, false
 	}
@@ -30,6 +31,6 @@ func (r *Reader) passUnread(ctx context.Context, tenant string, ids []string, af
 	if !slices.ContainsFunc(places, func(place store.Status) bool { return place.Segment == after+1 }) {
 		return next - 1, nil, true
 	}
-	_, statuses, err := r.Search(ctx, tenant, ids, next-1, next)
+	_, statuses, err := q.Search(ctx, next-1, next)
 	return after, statuses, err == nil && len(statuses) > 0
 }

@@ -8,35 +8,35 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// WaitAny waits for a segment later than after that decides any of a tenant's IDs. It returns how far it
+// Wait waits for a segment later than after that decides any of the IDs. It returns how far it
 // searched, and what that segment decides. It ends early if it is too far behind to catch up.
-func (r *Reader) WaitAny(
-	ctx context.Context, tenant string, ids []string, after uint64, until time.Time,
-) (_ uint64, statuses []store.Status, err error) {
-	after, err = r.waitFor(ctx, tenant, r.deciding(tenant, ids, &statuses), after, until)
+func (q Query) Wait(ctx context.Context, after uint64, until time.Time) (_ uint64, statuses []store.Status, err error) {
+	r := q.reader
+	after, err = r.waitFor(ctx, q.interest, r.deciding(q.tenant, q.ids, &statuses), after, until)
 	if err != nil {
-		if passed, later, ok := r.passUnread(ctx, tenant, ids, after); ok {
+		if passed, later, ok := q.passUnread(ctx, after); ok {
 			return passed, later, nil
 		}
 	}
 	return after, statuses, err
 }
 
-// Every wait is a waitFor. Each new segment wakes them all, and they share one reading of it,
-// so a wait costs the stores nothing, however long it lasts.
-func (r *Reader) waitFor(ctx context.Context, tenant string, sought match, after uint64, until time.Time) (_ uint64, err error) {
+// Every wait is a waitFor. Those that a segment concerns share one reading of it, so a wait costs the stores nothing, however long it lasts.
+func (r *Reader) waitFor(ctx context.Context, in interest, sought match, after uint64, until time.Time) (_ uint64, err error) {
 	r.waits.Add(1)
 	defer r.waits.Add(-1)
+	w := r.watches.begin(in.subjects)
+	defer r.watches.end(w)
 	timeout := time.After(time.Until(until))
 	for {
-		next := r.next.Load()
-		head := r.head.Load() // a segment that comes later will end next
+		unforeseen := r.unforeseen.Load()
+		head := r.head.Load() // a segment that comes later will ring the watch, or end unforeseen
 		searching, cancel := context.WithTimeout(ctx, limit.StoreTime)
 		from, found := after, false
-		after, found, err = r.search(searching, tenant, sought, from, from+MaxSearch)
+		after, found, err = r.search(searching, in, sought, from, from+MaxSearch)
 		cancel()
 		if err != nil && after == from {
-			after = r.beforeNext(ctx, tenant, after)
+			after = r.beforeNext(ctx, in.tenant, after)
 		}
 		if err != nil && after > from {
 			return after, nil // an error would have the caller search the same segments again
@@ -44,21 +44,21 @@ func (r *Reader) waitFor(ctx context.Context, tenant string, sought match, after
 		if err != nil || found || after < head {
 			return after, err
 		}
+		over := true
 		select {
-		case <-next.done:
-		case <-timeout:
-			return after, nil
-		case <-r.stopping(ctx):
-			return after, nil
-		case <-limit.Callers(ctx).Done():
-			return after, nil
-		case <-ctx.Done():
-			return after, nil
-		}
-		if next.lost {
-			if err := r.AskHead(ctx); err != nil {
-				return after, err
+		case <-w.rung:
+			over = false
+		case <-unforeseen.done:
+			if over = false; unforeseen.lost {
+				err = r.AskHead(ctx)
 			}
+		case <-timeout:
+		case <-r.stopping(ctx):
+		case <-limit.Callers(ctx).Done():
+		case <-ctx.Done():
+		}
+		if after = r.watches.pass(w, after); over || err != nil {
+			return after, err
 		}
 	}
 }
@@ -76,9 +76,9 @@ func (r *Reader) Wait(ctx context.Context, key store.Key, until time.Time) (stor
 	return r.Await(ctx, status, after, until)
 }
 
-// WaitOut is Wait for a caller that can't go on at another gateway, so it lasts while this one drains.
-func (r *Reader) WaitOut(ctx context.Context, key store.Key, until time.Time) (store.Status, error) {
-	return r.Wait(context.WithValue(ctx, waitingOut{}, true), key, until)
+// WaitingOut returns a context for the waits of a caller that can't go on at another gateway. They last while this one drains.
+func WaitingOut(ctx context.Context) context.Context {
+	return context.WithValue(ctx, waitingOut{}, true)
 }
 
 type waitingOut struct{}
@@ -94,7 +94,7 @@ func (r *Reader) stopping(ctx context.Context) <-chan struct{} {
 func (r *Reader) Await(ctx context.Context, status store.Status, after uint64, until time.Time) (store.Status, error) {
 	key := status.Header.Key
 	for status.State == store.Open && r.mayWait(ctx, until) {
-		_, found, err := r.WaitAny(ctx, key.Tenant, []string{key.ID}, after, until)
+		_, found, err := r.Query(key.Tenant, []string{key.ID}).Wait(ctx, after, until)
 		if len(found) > 0 && isPlaceOnly(found[0]) {
 			return r.read(ctx, key)
 		} else if len(found) > 0 {

@@ -30,12 +30,12 @@ func (l *scriptedLog) moveTo(head uint64) {
 
 func (l *scriptedLog) Head(context.Context) (uint64, error) { return l.head.Load(), nil }
 
-func (l *scriptedLog) WaitHead(ctx context.Context, _ uint64) (uint64, error) {
+func (l *scriptedLog) WaitHead(ctx context.Context, _ uint64) (store.News, error) {
 	select {
 	case head := <-l.heads:
-		return head, nil
+		return store.News{Head: head}, nil
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return store.News{}, ctx.Err()
 	}
 }
 

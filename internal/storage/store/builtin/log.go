@@ -28,14 +28,13 @@ func (c *Client) Head(ctx context.Context) (uint64, error) {
 	return value(ask(ctx, c, HeadCall, new(uint64(0)), quick))
 }
 
-func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+// NewsCall waits for PollTime at most.
+var NewsCall = call[uint64, store.News]("news", 16, store.MaxSegment)
+
+func (c *Client) WaitHead(ctx context.Context, after uint64) (store.News, error) {
 	for {
-		head, err := ask(ctx, c, HeadCall, new(after+1), PollTime+quick)
-		if err != nil {
-			return 0, err
-		}
-		if *head != after {
-			return *head, nil
+		if news, err := value(ask(ctx, c, NewsCall, &after, PollTime+quick)); err != nil || news.Head != after {
+			return news, err
 		}
 	}
 }

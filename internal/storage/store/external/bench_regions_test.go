@@ -101,7 +101,7 @@ func finishAll(ctx context.Context, s *external.Store) {
 
 func followOutcomes(ctx context.Context, s *external.Store, decided func(store.Key)) {
 	for seen := uint64(0); ctx.Err() == nil; {
-		for head, _ := s.WaitHead(ctx, seen); seen < head; seen++ {
+		for news, _ := s.WaitHead(ctx, seen); seen < news.Head; seen++ {
 			segment, err := s.Segment(ctx, seen+1)
 			if err != nil {
 				return

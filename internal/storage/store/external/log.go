@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
-	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/chain"
@@ -27,13 +27,12 @@ type outcomes struct {
 	finishing chain.Chain
 	leaf      func(context.Context, *store.Segment) (store.Digest, error)
 	subtrees  func() func(store.Head, store.Digest) map[string][]byte // may be nil
+	// growing says that the head had moved already when WaitHead was last called.
+	growing atomic.Bool
 }
 
 // readAtOnce is how many segments are read side by side.
 const readAtOnce = 16
-
-// headPause comes between two looks at the head.
-const headPause = 50 * time.Millisecond
 
 // Finish writes the body and makes the segment beside any other calls, appends the header in its turn, and marks it while the next call appends.
 // So a segment holds up the next for one round trip to the bucket and one commit. A body or a header that no head comes to name is never read.
@@ -114,6 +113,7 @@ func (s *outcomes) commitLink(ctx context.Context, f *store.Finish, body store.D
 			t.append(segment, head, leaf, jobs)
 			t.Bucket = s.bucketURL
 			t.keepHeader(head.Number, link.Header)
+			t.announce(segment, link.Header)
 			t.Queue(dropDraft, body[:])
 			t.dropBatches(f.Batches)
 		}
@@ -194,30 +194,11 @@ func (s *outcomes) Head(ctx context.Context) (uint64, error) {
 	return head.Number, err
 }
 
-func (s *outcomes) WaitHead(ctx context.Context, after uint64) (uint64, error) {
-	for {
-		if !s.seemsAt(ctx, after) {
-			if head, err := s.Head(ctx); err != nil || head != after {
-				return head, err
-			}
-		}
-		if !process.Sleep(ctx, s.hurry.Shorten(headPause)) {
-			return 0, store.Unavailable(context.Cause(ctx))
-		}
-	}
-}
-
-// seemsAt looks at the head without a commit. That is cheap, and good only as a hint.
-func (s *outcomes) seemsAt(ctx context.Context, number uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
-	defer cancel()
-	var now state
-	err := s.db.Pool.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&now)
-	return err == nil && now.Head.Number == number
-}
-
 // Segment needs only the bucket, unless that has lost the marker.
 func (s *outcomes) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
+	if data := s.readAnnounced(ctx, number); data != nil {
+		return store.ParseSegment(data)
+	}
 	began := time.Now()
 	err := retryRead(ctx, func() (err error) {
 		segment, err = parsed(s.readNumbered(bucket.Again(ctx, time.Since(began)), number))

@@ -45,6 +45,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"a segment decides only what is open":   aSegmentDecidesOnlyWhatIsOpen,
 		"segments stored at once decide once":   segmentsStoredAtOnceDecideEachRequestOnce,
 		"headings find a period":                headingsFindAPeriod,
+		"new segments are announced":            newSegmentsAreAnnounced,
 		"an expiry frees IDs and jobs":          anExpiryFreesIDsAndJobs,
 		"a given-up job expires":                aGivenUpJobExpires,
 		"a lease tells of a loss":               aLeaseTellsOfALoss,

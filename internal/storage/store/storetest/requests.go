@@ -48,7 +48,7 @@ func lifeOfARequest(ctx context.Context, t *testing.T, connect Connect) {
 	if s := must(c.Read(ctx, r.Header.Key)); s != want {
 		t.Fatalf("Read after Finish: %+v", s)
 	}
-	segment := must(c.Segment(ctx, must(c.WaitHead(ctx, 0))))
+	segment := must(c.Segment(ctx, must(c.WaitHead(ctx, 0)).Head))
 	if string(segment.Payload) != "proof" || len(segment.Outcomes) != 1 || must(c.Head(ctx)) != 1 {
 		t.Fatalf("segment: %+v", segment)
 	}

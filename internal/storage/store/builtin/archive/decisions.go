@@ -19,6 +19,8 @@ type Decided struct {
 	// Expired says that the segment names no request and no job.
 	Expired bool
 	Work
+	// Bytes is the segment's length, or zero if only its stub was read.
+	Bytes int
 }
 
 // Count is that of the requests and the lines that the segment names.
@@ -81,7 +83,7 @@ func (a *Archive) Decided(ctx context.Context, number uint64) (Decided, error) {
 	if err != nil {
 		return Decided{}, err
 	}
-	return Decided{k.Heading, store.Keys(s.Outcomes), s.Filed, s.Expired(), workOf(s)}, nil
+	return Decided{k.Heading, store.Keys(s.Outcomes), s.Filed, s.Expired(), workOf(s), len(k.data)}, nil
 }
 
 const survivorsFile = "survivors"

@@ -65,7 +65,7 @@ func (s *server) unlessBehind(h http.Handler) http.Handler {
 			if err = s.checkMark(r.Context(), rpc.Caller(r).Name, seen); err == nil {
 				w = marking{w, s}
 				s.present.LoadOrStore(rpc.Caller(r).Name, true)
-			} else if r.URL.Path == builtin.HeadCall.Path && !errors.Is(err, store.ErrWentBack) {
+			} else if (r.URL.Path == builtin.HeadCall.Path || r.URL.Path == builtin.NewsCall.Path) && !errors.Is(err, store.ErrWentBack) {
 				err = nil // the archive alone can say that the log has grown
 			}
 		}

@@ -28,6 +28,7 @@ func (s *server) routes() http.Handler {
 	route(latest, s, builtin.BatchCall, s.updateBatch)
 	route(latest, s, builtin.FinishCall, s.finish)
 	route(latest, s, builtin.HeadCall, s.head)
+	route(latest, s, builtin.NewsCall, s.news)
 	route(latest, s, builtin.PositionsCall, s.positions)
 	route(latest, s, builtin.UsageCall, s.usage)
 	route(latest, s, builtin.LinkFileCall, s.linkFile)

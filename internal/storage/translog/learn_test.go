@@ -1,0 +1,42 @@
+package translog_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
+)
+
+func TestALogThatLearnsEachHeadingReadsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := logtest.New()
+		learning := h.Log()
+		const size = 1<<8 + 3
+		checkpoints := map[uint64][]byte{}
+		for number := uint64(1); number <= size; number++ {
+			heading, _ := store.HeadingOf(t.Context(), h.Fail(time.Now(), "alice", "a"), number)
+			learning.Learn(heading)
+			before := h.Reads.Load()
+			signed, err := learning.Checkpoint(t.Context(), number)
+			if checkpoints[number] = signed; err != nil || h.Reads.Load() != before || !learning.Cached(number) {
+				t.Fatalf("checkpoint %d took %d reads: %v", number, h.Reads.Load()-before, err)
+			}
+		}
+		synctest.Wait()
+		before := h.Reads.Load()
+		if _, err := h.Log().Checkpoint(t.Context(), 1<<8); err != nil || h.Reads.Load() > before+1 {
+			t.Errorf("another gateway took %d reads for a large subtree: %v", h.Reads.Load()-before, err)
+		}
+		apart := logtest.New()
+		apart.Segments = h.Segments
+		reading := apart.Log()
+		for number, learned := range checkpoints {
+			if read, _ := reading.Checkpoint(t.Context(), number); !bytes.Equal(read, learned) {
+				t.Errorf("checkpoint %d is %s, and not %s", number, learned, read)
+			}
+		}
+	})
+}
