@@ -28,7 +28,7 @@ import (
 // for its receipt. Every seal costs about the same to verify, so the example receipt's is verified for each.
 func BenchmarkOldResult(b *testing.B) {
 	c := storetest.Start(b, deploy.Plan{Stores: 3, Tenants: 2})
-	h := &harness{Cluster: c, t: b, stores: vault.New(c.Client(), vault.NoMaster)}
+	h := &harness{Cluster: c, t: b, stores: vault.New(c.Client(), vault.NoMaster), moreClasses: []receipt.Class{{Rows: 256}, {Rows: 8192}}}
 	data, err := os.ReadFile("../../../receipt/testdata/example.receipt")
 	h.must(err)
 	result, err := os.ReadFile("../../../receipt/testdata/example.result.json")
@@ -99,4 +99,54 @@ func (h *harness) archive(card *receipt.Card, rows, proofBytes int) {
 	wg.Wait()
 	copy(b.Proof, h.seal(card, b))
 	h.decide(body.Draft{Members: []body.Member{{Card: card, Batch: b, Requests: requests}}})
+}
+
+// BenchmarkAnswers counts the processor time of a result with its receipt and its inclusion file, once its segment has been verified.
+// The client's share, which is in the same process, only reads the bytes.
+func BenchmarkAnswers(b *testing.B) {
+	c := storetest.Start(b, deploy.Plan{Stores: 1, Tenants: 2})
+	h := &harness{Cluster: c, t: b, stores: vault.New(c.Client(), vault.NoMaster), moreClasses: []receipt.Class{{Rows: 256}, {Rows: 8192}}}
+	g, card := h.start(), h.activate(2)
+	g.results.VerifySeal = func(receipt.Statement, []byte) error { return nil }
+	const rows = 8192
+	g.call(alice, putNight, jobFile(rows)).is(202)
+	job, err := h.stores.Job(b.Context(), store.Key{Tenant: alice, ID: "night"})
+	h.must(err)
+	member := body.Member{Card: card, Batch: &receipt.Batch{Rows: rows, Place: somePlace, PaddingOutput: []byte{0, 0}, Proof: make([]byte, 200<<10)}}
+	for _, piece := range job.Pieces {
+		data, err := h.stores.Piece(b.Context(), alice, piece.Hash)
+		h.must(err)
+		lines, err := job.Requests(piece, data)
+		h.must(err)
+		for i, r := range lines {
+			member.Requests = append(member.Requests, &lines[i])
+			entry := receipt.Entry{Tenant: alice, ID: r.Header.Key.ID, InputCommitment: r.Header.InputCommitment, Output: []byte{8, 125}}
+			member.Batch.Entries = append(member.Batch.Entries, entry)
+		}
+	}
+	h.decide(body.Draft{Members: []body.Member{member}})
+	h.archive(card, 256, 200<<10)
+	for _, way := range []struct {
+		name, method, path, body string
+		results                  int
+	}{
+		{"job", "GET", "/v1/jobs/night/results?receipts=true&proofs=true&inclusion=true&card=omit", "", rows},
+		{"wait", "POST", "/v1/receipts?inclusion=true&card=omit&wait=1", `{"ids": ["256-7"], "after": 1}`, 1},
+	} {
+		b.Run(way.name, func(b *testing.B) {
+			b.ReportAllocs()
+			before := coreTime()
+			for b.Loop() {
+				request, _ := http.NewRequest(way.method, "http://"+g.addr+way.path, bytes.NewReader([]byte(way.body)))
+				request.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+				response, err := httpClient.Do(request)
+				h.must(err)
+				if n, _ := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || n < 1000*int64(way.results) {
+					b.Fatal(response.Status, n)
+				}
+				response.Body.Close()
+			}
+			b.ReportMetric(float64((coreTime()-before).Microseconds())/float64(b.N*way.results), "core-µs/result")
+		})
+	}
 }

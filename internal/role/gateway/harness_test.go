@@ -56,6 +56,7 @@ type harness struct {
 	wrapStores  func(store.Store) store.Store // if not nil, it stands between each new gateway and the stores
 	clockOffset atomic.Int64                  // of the gateways' wall clocks, in nanoseconds
 	retention   time.Duration
+	moreClasses []receipt.Class // of each new version
 }
 
 type fakeNetwork struct {
@@ -137,7 +138,7 @@ func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *rec
 	if outputs == nil {
 		outputs = []receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25}, {Name: "z", Datatype: "INT8", Shape: []int{1, 1}}}
 	}
-	classes := []receipt.Class{{Rows: 16}}
+	classes := append([]receipt.Class{{Rows: 16}}, h.moreClasses...)
 	if input.Lengths != nil {
 		classes = nil
 	}
