@@ -41,7 +41,7 @@ They are kept beside the second copy of its header. The index could have kept th
 ## Slow and lost segments
 
 A gateway reads four segments at once. Slots for the segments near the head were the first idea, but in a quiet log a cold segment is near the head, and a result of an hour ago needs no bucket either.
-So the store says which segments are cold, at the price of one more round trip for each of those. See [`lanes.go`](../internal/role/gateway/results/lanes.go).
+So the store says which segments are cold, at the price of one more round trip for each of those. See [`lanes.go`](../internal/role/gateway/results/queues.go).
 
 ## What is left
 
