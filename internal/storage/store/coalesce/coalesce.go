@@ -26,7 +26,7 @@ const (
 
 // A call is urgent if its target latency is under urgentWithin. Its group then stays open for one part in urgentParts of that target.
 // Each group costs every store a write to its disk, so a shorter time would cost more than the caller could feel.
-const urgentWithin, urgentParts = 4 * time.Second, 60
+const urgentWithin, urgentParts = 4 * time.Second, 40
 
 // Sending more to stores that are slow only makes them slower. So a group also waits, and goes
 // on growing, while others are in flight. One that is full can gain nothing by waiting, and has more leeway.

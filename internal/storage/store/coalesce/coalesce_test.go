@@ -169,7 +169,7 @@ func TestFewGroupsQueueAtStoresThatAreSlow(t *testing.T) {
 // The stores are a round trip of 100 ms away, so several groups must be on their way at once.
 func TestAnUrgentCallWaitsForNoEarlierGroup(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
-	for target, open := range map[time.Duration]time.Duration{time.Second / 2: 9 * time.Millisecond, time.Second: 17 * time.Millisecond, 3 * time.Second: 50 * time.Millisecond} {
+	for target, open := range map[time.Duration]time.Duration{time.Second / 2: 13 * time.Millisecond, time.Second: 25 * time.Millisecond, 3 * time.Second: 75 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var groups atomic.Int64
 			c := Coalescer[int, int]{
