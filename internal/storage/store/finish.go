@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -65,16 +66,19 @@ func (f *Finish) Body() ([]byte, error) {
 
 // Segment returns the segment that f adds to a log, or nil if it adds none. The log ends in parent, which
 // has the time notBefore, and statuses are those of f's outcomes' requests at that point. Body must have succeeded.
-//
-// The segment decides the open requests, each once. An audit refuses a time that goes
-// back, since that could hide a result in a period that was already audited. So such a time is raised, and
-// the segment keeps the clock's own, by which an audit finds what was made after clocks that had been ahead.
 func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*Segment, error) {
-	if f.Expiry.Segment > parent.Number {
-		return nil, fmt.Errorf("%w: segment %d can't expire before it exists", ErrInvalid, f.Expiry.Segment)
+	s, err := f.Decide(statuses, nil)
+	if s == nil {
+		return nil, err
 	}
+	return s.Placed(parent, notBefore)
+}
+
+// Decide is the part of Segment that takes long, and that needs no place in the log. The segment decides the open requests, each once.
+// earlier may be what an earlier call returned, which spares the hashing if the same requests are still open.
+func (f *Finish) Decide(statuses []Status, earlier *Segment) (*Segment, error) {
 	s := f.unplaced()
-	s.Number, s.Parent, s.Outcomes, s.Overtaken = parent.Number+1, parent.Hash, make([]Outcome, 0, len(f.Outcomes)), map[int]Outcome{}
+	s.Outcomes, s.Overtaken = make([]Outcome, 0, len(f.Outcomes)), map[int]Outcome{}
 	seen, jobs := make(map[Subject]bool, len(f.Outcomes)), map[int64]bool{}
 	for _, t := range f.JobsAccepted {
 		jobs[t.UnixNano()] = true
@@ -97,14 +101,29 @@ func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*
 	if len(s.Outcomes)+len(s.Notices)+len(s.Filed) == 0 {
 		return nil, nil
 	}
+	if earlier != nil && maps.Equal(earlier.Overtaken, s.Overtaken) {
+		return earlier, nil
+	}
 	s.Root = s.Leaves().Root()
+	return s, nil
+}
+
+// Placed returns a copy of what Finish.Decide has made, as the child of parent, which has the time notBefore.
+//
+// An audit refuses a time that goes back, since that could hide a result in a period that was already audited. So such a time is raised,
+// and the segment keeps the clock's own, by which an audit finds what was made after clocks that had been ahead.
+func (s Segment) Placed(parent Head, notBefore time.Time) (*Segment, error) {
+	if s.Expiry.Segment > parent.Number {
+		return nil, fmt.Errorf("%w: segment %d can't expire before it exists", ErrInvalid, s.Expiry.Segment)
+	}
+	s.Number, s.Parent = parent.Number+1, parent.Hash
 	if s.Time.Before(notBefore) {
 		s.Time, s.Clock = notBefore.UTC(), new(s.Time)
 	}
 	if len(s.Sections)+len(s.Filed) > 0 && PositionAt(s.Time, 0).Time > s.Period.Time {
 		return nil, ErrPeriod
 	}
-	return s, nil
+	return &s, nil
 }
 
 // Keys lists the keys of the lone requests among some outcomes.

@@ -114,7 +114,7 @@ var Bugs = []Bug{{
 	Name: "links-decide-twice", Breaks: history.Recovery, Shows: "a second time", Run: "--faults=none",
 	Story: "A segment is chained to one that decides the same requests, as when a scheduler sends its results again.",
 	Edits: []Edit{
-		{"internal/storage/store/chain/chain.go", "if !p.mayPrecede(f) {", "if false {"},
+		{"internal/storage/store/chain/chain.go", "if !p.mayPrecede(d.footprint) {", "if false {"},
 		{builtin + "server/finish.go", "\thash := store.BodyHash(body)\n",
 			"hash := store.BodyHash(body)\nif ctx.Value(0) == nil && len(f.Notices) == 0 { go s.finish(context.WithValue(ctx, 0, 0), f) }\n"},
 	},
@@ -249,7 +249,8 @@ var Bugs = []Bug{{
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
 	Edits: []Edit{
-		{builtin + "copies/run.go", "items := s.archive.Damage()", "var items []archive.Item"},
+		{builtin + "copies/run.go", "range s.archive.Damage() {", "range []archive.Item{} {"},
+		{builtin + "copies/run.go", "slices.DeleteFunc(s.archive.Damage(),", "slices.DeleteFunc([]archive.Item{},"},
 	},
 }, {
 	Name: "ballast-kept", Breaks: history.Recovery, Run: "--faults=choke-disks",

@@ -9,10 +9,14 @@
 // decides the request. If this process's segment 9 were then committed, it would rest on a log that never was. These invariants prevent both:
 //
 //  1. A link is made from the statuses at one committed head, its base. Every segment between the base and the link is in the chain.
-//  2. Those segments and the link are plain: they have outcomes, and nothing else. None of them decides a request that the link lists. So
-//     none changes a status that Finish.Segment goes by, and the link is the segment that would have been made after its parent's commit.
+//  2. Each of those segments and the link either has only outcomes, or only files jobs. None lists a request that the link lists, and
+//     none files jobs if the link does. A job is filed only once all its lines are decided, and they stay so. So no segment in between changes
+//     a status or a record that the link goes by, and the link is the segment that would have been made after its parent's commit.
 //  3. The storage commits a link only if the head has the hash of the link's parent. That hash covers all earlier segments. So
 //     after a link has lost its place, every later link is refused, and is made again from a new base.
+//
+// Each link holds up all later ones. So whatever takes long is done before a segment has a place: the chain hashes its leaves first,
+// and the caller sends a large body first.
 //
 // A chain is only memory. A crash leaves some first links committed and the others never, and no caller has been told of those others.
 // The order of turns only saves work: a link that reaches the storage before its parent is refused.
@@ -66,17 +70,59 @@ type Link struct {
 type place struct {
 	parent, head store.Head
 	time         time.Time
-	decides      map[store.Subject]bool
-	plain        bool
+	footprint
 	// passed is closed when the next link may have its turn, and ended when the link's caller is done with it.
 	passed, ended chan struct{}
 	// broken belongs to the chain's lock. It says that the link has ended with no commit.
 	broken bool
 }
 
+// A footprint is what a segment may change, as far as invariant 2 asks.
+type footprint struct {
+	lists map[store.Subject]bool
+	files bool
+	// alone says that the segment has a notice or an expiry, or both decides and files. Such a segment is rare.
+	alone bool
+}
+
+func footprintOf(f *store.Finish) footprint {
+	p := footprint{lists: make(map[store.Subject]bool, len(f.Outcomes)), files: len(f.Filed) > 0}
+	p.alone = len(f.Notices) > 0 || f.Expiry != store.Position{} || p.files && len(f.Outcomes) > 0
+	for _, o := range f.Outcomes {
+		p.lists[o.Subject()] = true
+	}
+	return p
+}
+
+// mayPrecede reports whether the next segment can be made from the statuses before this one. Its time is by the smaller of the two.
+func (p footprint) mayPrecede(next footprint) bool {
+	if p.alone || next.alone || p.files && next.files { // a filing may give another job a new number
+		return false
+	}
+	few, many := p.lists, next.lists
+	if len(few) > len(many) {
+		few, many = many, few
+	}
+	for subject := range few {
+		if many[subject] {
+			return false
+		}
+	}
+	return true
+}
+
+// A draft is a segment that has no place yet. segment and refusal are what Finish.Decide has made of the last base.
+type draft struct {
+	footprint
+	body    store.Digest
+	segment *store.Segment
+	refusal error
+}
+
 // Add gives f's segment a place, and returns nil if the segment would decide nothing. body is the hash of f's body. Add calls read once,
 // and again after each wait for an earlier link. The caller must End the link.
 func (c *Chain) Add(ctx context.Context, f *store.Finish, body store.Digest, read func() (Base, error)) (*Link, error) {
+	d := draft{footprint: footprintOf(f), body: body}
 	for {
 		committed := c.lastCommitted()
 		base, err := read()
@@ -86,7 +132,8 @@ func (c *Chain) Add(ctx context.Context, f *store.Finish, body store.Digest, rea
 		if base.Head.Number < committed.Number {
 			c.forget()
 		}
-		link, obstacle, err := c.extend(base, f, body)
+		d.segment, d.refusal = f.Decide(base.Statuses, d.segment)
+		link, obstacle, err := c.extend(base, d)
 		if obstacle == nil {
 			return link, err
 		}
@@ -118,12 +165,14 @@ func (c *Chain) forget() {
 }
 
 // extend adds a link, or else returns the place that must end first.
-func (c *Chain) extend(base Base, f *store.Finish, body store.Digest) (_ *Link, obstacle *place, _ error) {
+func (c *Chain) extend(base Base, d draft) (_ *Link, obstacle *place, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	between, known := c.after(base.Head)
 	open := slices.DeleteFunc(slices.Clone(c.places), (*place).hasEnded)
 	switch {
+	case len(c.places) > 0 && base.Head.Number < c.places[0].parent.Number: // the hashing has outlasted the chain's memory
+		return nil, c.places[0], nil
 	case !known && len(open) > 0: // another process has committed a segment, so the open links are about to be refused
 		return nil, open[0], nil
 	case !known:
@@ -133,18 +182,23 @@ func (c *Chain) extend(base Base, f *store.Finish, body store.Digest) (_ *Link, 
 	}
 	link, parent, notBefore := &Link{chain: c}, base.Head, base.Time
 	for _, p := range between {
-		if !p.mayPrecede(f) {
+		if !p.mayPrecede(d.footprint) {
 			return nil, p, nil
 		}
 		link.before, parent, notBefore = p, p.head, p.time
 	}
-	segment, err := f.Segment(parent, notBefore, base.Statuses)
-	if segment == nil {
+	if d.segment == nil {
+		return nil, nil, d.refusal
+	}
+	segment, err := d.segment.Placed(parent, notBefore)
+	if err != nil {
 		return nil, nil, err
 	}
 	link.Segment = segment
-	link.Header, link.Head = segment.Header(body)
-	link.place = newPlace(f, segment, parent, link.Head)
+	link.Header, link.Head = segment.Header(d.body)
+	link.place = &place{
+		parent: parent, head: link.Head, time: segment.Time, footprint: d.footprint, passed: make(chan struct{}), ended: make(chan struct{}),
+	}
 	for c.places = append(c.places, link.place); len(c.places) > 2*MaxOpen && c.places[0].hasEnded(); {
 		c.places = slices.Delete(c.places, 0, 1)
 	}
@@ -157,27 +211,6 @@ func (c *Chain) after(head store.Head) (_ []*place, known bool) {
 		return c.places[i:], true
 	}
 	return nil, len(c.places) > 0 && c.places[len(c.places)-1].head == head
-}
-
-func newPlace(f *store.Finish, s *store.Segment, parent, head store.Head) *place {
-	p := &place{
-		parent: parent, head: head, time: s.Time, plain: isPlain(f),
-		decides: make(map[store.Subject]bool, len(s.Outcomes)), passed: make(chan struct{}), ended: make(chan struct{}),
-	}
-	for _, o := range s.Outcomes {
-		p.decides[o.Subject()] = true
-	}
-	return p
-}
-
-// isPlain reports whether f only decides requests. Notices, expiries and whatever else a segment may carry are rare, and go alone.
-func isPlain(f *store.Finish) bool {
-	return len(f.Outcomes) > 0 && len(f.Notices) == 0 && len(f.Filed) == 0 && f.Expiry == store.Position{}
-}
-
-// mayPrecede reports whether f's segment can be made from the statuses before this place's segment.
-func (p *place) mayPrecede(f *store.Finish) bool {
-	return p.plain && isPlain(f) && !slices.ContainsFunc(f.Outcomes, func(o store.Outcome) bool { return p.decides[o.Subject()] })
 }
 
 func (p *place) hasEnded() bool { return isClosed(p.ended) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -175,6 +176,50 @@ func TestSegmentsOverlap(t *testing.T) {
 		}
 		if _, link := add(1); link.Head.Number != 2 {
 			t.Errorf("the link that replaces segment 2 is segment %d", link.Head.Number)
+		}
+	})
+}
+
+func TestAFilingOverlapsWithResultsAndNotWithAnotherFiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, c := newModel(t), new(Chain)
+		add := func(f *store.Finish) <-chan *Link {
+			added := make(chan *Link, 1)
+			go func() {
+				link, _ := c.Add(t.Context(), f, bodyHash(f), func() (Base, error) { return m.read(f), nil })
+				added <- link
+			}()
+			synctest.Wait()
+			return added
+		}
+		filing := func() *store.Finish {
+			return &store.Finish{Filed: make([]store.JobStatus, 1), Period: store.Period{Time: math.MaxInt64}}
+		}
+		for i, f := range []*store.Finish{finish("", 1), filing(), finish("", 2)} {
+			if len(add(f)) == 0 {
+				t.Errorf("segment %d waits for a commit", i+1)
+			}
+		}
+		if len(add(filing())) > 0 {
+			t.Error("a filing was made from the records before another")
+		}
+	})
+}
+
+// A large segment may take longer to hash than the chain remembers. It must neither lose its place for that, nor make the others lose theirs.
+func TestABaseThatTheChainHasForgottenIsReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, c, large, reads := newModel(t), new(Chain), finish("", -1), 0
+		link, _ := c.Add(t.Context(), large, bodyHash(large), func() (Base, error) {
+			base := m.read(large)
+			for id := 0; id < 3*MaxOpen && reads == 0; id++ {
+				m.store(c, finish("", id), func() {}, func() bool { return false })
+			}
+			reads++
+			return base, nil
+		})
+		if !m.commit(large, link) {
+			t.Errorf("the large segment was placed as segment %d", link.Head.Number)
 		}
 	})
 }

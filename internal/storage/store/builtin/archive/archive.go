@@ -42,6 +42,8 @@ type Archive struct {
 	progress progress
 	grown    chan struct{} // closed when the head moves
 
+	announced *announcements
+
 	damageMu sync.Mutex
 	damage   map[Item]bool
 
@@ -75,7 +77,7 @@ type Item = store.Blob
 
 // Open opens or creates the archive in dir. tier may be nil. Call Advance until it returns false.
 func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
-	a := &Archive{dir: folder(dir), tier: tier, log: log, grown: make(chan struct{}), damage: map[Item]bool{}}
+	a := &Archive{dir: folder(dir), tier: tier, log: log, grown: make(chan struct{}), announced: newAnnouncements(), damage: map[Item]bool{}}
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -92,6 +94,7 @@ func Open(dir string, tier *cold.Tier, log *slog.Logger) (*Archive, error) {
 		return nil, err
 	}
 	a.index, a.progress, err = openIndex(a.dir.join("index"), false, log)
+	a.announced.follow(a.progress.Head)
 	if errors.Is(err, kv.ErrDisk) && durable.Probe(dir) == nil { // or else Mend would set it aside for an error that has passed
 		err = a.reopenIndex()
 	}
@@ -247,7 +250,7 @@ func (a *Archive) Segment(ctx context.Context, number uint64) ([]byte, error) {
 func (a *Archive) committed(w *walk, number uint64) (kept, error) {
 	h, err := a.Find(number)
 	if err != nil || number == 0 {
-		return kept{}, ErrMissing
+		return a.readAnnounced(number)
 	}
 	k, err := w.readExactly(h)
 	if err != nil {
@@ -420,6 +423,7 @@ func (a *Archive) IndexBefore(committed store.Head) error {
 func (a *Archive) setProgress(m progress) {
 	close(a.grown)
 	a.progress, a.grown = m, make(chan struct{})
+	a.announced.follow(m.Head)
 }
 
 // DropStaged deletes the staged segments that the log has passed.

@@ -83,7 +83,11 @@ func (a *Archive) Decided(ctx context.Context, number uint64) (Decided, error) {
 	if err != nil {
 		return Decided{}, err
 	}
-	return Decided{k.Heading, store.Keys(s.Outcomes), s.Filed, s.Expired(), workOf(s), len(k.data)}, nil
+	return decidedBy(k.Heading, s, len(k.data)), nil
+}
+
+func decidedBy(h store.Heading, s *store.Segment, bytes int) Decided {
+	return Decided{h, store.Keys(s.Outcomes), s.Filed, s.Expired(), workOf(s), bytes}
 }
 
 const survivorsFile = "survivors"

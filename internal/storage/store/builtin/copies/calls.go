@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -36,6 +38,8 @@ const (
 type Staging struct {
 	Number uint64
 	Data   []byte
+	// BodyAhead says that Data is only the segment's header, since its body has been sent ahead (ahead.go).
+	BodyAhead bool `cbor:",omitempty"`
 }
 
 // A FindRequest asks which segment has a number, on the chain that leads to a head.
@@ -45,7 +49,19 @@ type FindRequest struct {
 }
 
 func (s *Syncer) Stage(ctx context.Context, staging Staging) (builtin.None, error) {
-	return s.write(ctx, len(staging.Data), func() error { return s.archive.Stage(staging.Number, staging.Data) })
+	if staging.BodyAhead {
+		hash, _ := store.BodyOf(staging.Data)
+		body, kept := s.ahead.take(hash)
+		if !kept {
+			return builtin.None{}, errNoBody
+		}
+		staging.Data = slices.Concat(staging.Data, body)
+	}
+	if staging.Number == 0 {
+		return s.write(ctx, len(staging.Data), func() error { return s.archive.Put(0, staging.Data) })
+	}
+	defer s.announce() // since a majority of the others may have committed the segment already
+	return s.write(ctx, len(staging.Data), func() error { return s.archive.StageNew(staging.Number, staging.Data) })
 }
 
 // write lets a call wait only until its caller gives up, so that a disk which hangs does not keep all that the store is sent.
@@ -108,29 +124,34 @@ func (s *Syncer) HoldOnMajority(ctx context.Context, blobs []store.Digest) error
 	return onMajority(ctx, s, HoldCall, s.Hold, blobs, 0)
 }
 
-// onMajority makes a call on every store, and returns once a majority have done it. The slower stores are left to finish, or they
-// would have to fetch it again. bytes is how much data the request has.
+// onMajority is callAll with one request for every store.
 func onMajority[Request any](
 	ctx context.Context, s *Syncer, m rpc.Method[Request, builtin.None],
 	local func(context.Context, Request) (builtin.None, error), request Request, bytes int,
 ) error {
-	calling, stop := context.WithTimeout(s.life, callTime)
+	call := m.Prepare(&request)
+	return s.callAll(ctx, bytes, func(ctx context.Context, i int, peer cluster.Peer) (err error) {
+		if i == s.peers.Self {
+			_, err = local(ctx, request)
+		} else {
+			_, err = call(ctx, s.peers, peer)
+		}
+		return err
+	})
+}
+
+// callAll makes a call for every store, this one too, and returns once a majority have done it. The slower stores are left to finish,
+// or they would have to fetch it again. bytes is how much data the calls hold.
+func (s *Syncer) callAll(ctx context.Context, bytes int, call func(context.Context, int, cluster.Peer) error) error {
+	calling, stop := context.WithTimeout(service.WithLane(s.life, service.LaneOf(ctx)), callTime)
 	var calls sync.WaitGroup
 	defer func() {
 		ended := s.stragglers.add(bytes, stop)
 		go func() { calls.Wait(); ended() }()
 	}()
-	done, call := make(chan error, s.peers.Count), m.Prepare(&request)
+	done := make(chan error, s.peers.Count)
 	for i, peer := range s.peers.Stores() {
-		calls.Go(func() {
-			var err error
-			if i == s.peers.Self {
-				_, err = local(calling, request)
-			} else {
-				_, err = call(calling, s.peers, peer)
-			}
-			done <- err
-		})
+		calls.Go(func() { done <- call(calling, i, peer) })
 	}
 	var failures []error
 	for copies := 0; copies < s.peers.Majority(); {

@@ -70,8 +70,10 @@ func (s *Syncer) saveKeyring() error {
 
 // Enter moves the store into an incarnation, and first sets aside all that is not of its history.
 func (s *Syncer) Enter(record incarnation.Record, h archive.History) error {
-	s.working.Lock()
-	defer s.working.Unlock()
+	for _, l := range []*loop{&s.logLoop, &s.looseLoop} {
+		l.working.Lock()
+		defer l.working.Unlock()
+	}
 	aside := filepath.Join(s.archive.Dir(), "..", archive.AsideFolder, time.Now().UTC().Format("20060102T150405.000Z"))
 	moved, err := s.archive.Enter(h, aside)
 	if moved > 0 {
@@ -82,6 +84,7 @@ func (s *Syncer) Enter(record incarnation.Record, h archive.History) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.archive.Retract()
 	if s.target = (archive.Inventory{Keyring: s.archive.Keyring()}); err == nil {
 		err = s.peers.Enter(record)
 	}

@@ -48,7 +48,7 @@ func (s *Syncer) HoldPiecesOnMajority(ctx context.Context, pieces []store.Digest
 	return onMajority(ctx, s, HoldPiecesCall, s.HoldPieces, pieces, 0)
 }
 
-// fetchPieces gets those that are wanted and missing. Like repair, it stops early if the log has grown.
+// fetchPieces gets those that are wanted and missing. After a failure it stops if the list has changed, since the rest may be gone too.
 func (s *Syncer) fetchPieces(ctx context.Context, target archive.Inventory) (failure error) {
 	for i, hash := range target.Pieces {
 		if s.archive.HasPiece(hash) {
@@ -56,9 +56,9 @@ func (s *Syncer) fetchPieces(ctx context.Context, target archive.Inventory) (fai
 		}
 		if _, err := s.HoldPieces(ctx, target.Pieces[i:i+1]); err != nil {
 			failure = fmt.Errorf("a job's piece is missing, and if no store has it `store give-up` gives that job up: %w", err)
-		}
-		if now := s.Wanted(); now.Head != target.Head || now.Revision != target.Revision {
-			break
+			if s.Wanted().Revision != target.Revision {
+				break
+			}
 		}
 	}
 	return failure

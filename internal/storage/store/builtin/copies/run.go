@@ -36,50 +36,27 @@ func (s *Syncer) Run() {
 	}
 
 	var saved []builtin.FileBlobs
-	for ctx.Err() == nil {
-		target, err := s.work(ctx)
-		if s.filesSuspect.Swap(false) {
-			saved = s.archive.Files()
-		}
-		// With no revision the list is only what could be read at the start, and an empty one is no news.
-		if known := target.Revision > 0 || target.Files != nil; known && !reflect.DeepEqual(saved, target.Files) && s.archive.SaveFiles(target.Files) == nil {
-			saved = target.Files
-		}
-		if err != nil {
-			if s.obstacle.Swap(err.Error()) != err.Error() && ctx.Err() == nil {
-				s.log.Warn("the archive is incomplete", "error", err)
-			}
-			process.Sleep(ctx, 100*time.Millisecond)
-			continue
-		}
-		s.obstacle.Store("")
-		select {
-		case <-s.wake:
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-		}
-	}
+	background.Go(func() { s.looseLoop.run(ctx, s.log, func() error { return s.fetchLoose(ctx, &saved) }) })
+	s.logLoop.run(ctx, s.log, func() error { return s.extendLog(ctx) })
 }
 
-// work makes one attempt at all that is wanted, and returns what that was.
-func (s *Syncer) work(ctx context.Context) (archive.Inventory, error) {
-	s.working.Lock()
-	defer s.working.Unlock()
+// extendLog makes one attempt at all the segments that are wanted, and at the keyring, which comes first.
+func (s *Syncer) extendLog(ctx context.Context) error {
 	// An index that is rebuilt must come back as far as it was, even with no quorum.
 	head, _ := s.archive.Head()
 	s.Want(s.peers.Incarnation(), archive.Inventory{Head: head})
-	<-s.wake
+	<-s.logLoop.wake
 	target := s.Wanted()
 	err := s.archive.Mend()
 	if err != nil || s.Diverged() != nil {
-		return target, err
+		return err
 	}
 	unsaved := s.saveKeyring()
 	if err = s.convert(ctx, target.Keyring.Disposal); err == nil && s.Diverged() == nil {
-		err = errors.Join(s.catchUp(ctx, target.Head), s.repair(ctx, target), s.fetchPieces(ctx, target))
+		err = errors.Join(s.catchUp(ctx, target.Head), s.repairSegments(ctx, target.Head))
 		s.archive.DropStaged()
 	}
-	return target, errors.Join(unsaved, err)
+	return errors.Join(unsaved, err)
 }
 
 // fetchAtOnce is how many segments are fetched at once, by a store that is further behind than it has staged.
@@ -183,10 +160,38 @@ func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	return nil
 }
 
-// repair fetches what is damaged, and the blobs that are missing. It stops early
-// if the log has grown, since calls may be waiting for that.
-func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure error) {
-	items := s.archive.Damage()
+// repairSegments fetches those that are damaged. It stops early if the log has grown, since calls may be waiting for the index.
+func (s *Syncer) repairSegments(ctx context.Context, target store.Head) (failure error) {
+	for _, item := range s.archive.Damage() {
+		if item.Number == 0 {
+			continue
+		}
+		if failure = cmp.Or(s.restore(ctx, item), failure); s.Wanted().Head != target {
+			break
+		}
+	}
+	return failure
+}
+
+// fetchLoose makes one attempt at the blobs and the pieces, and at the list of model files, of which saved is the last that was written.
+func (s *Syncer) fetchLoose(ctx context.Context, saved *[]builtin.FileBlobs) error {
+	target := s.Wanted()
+	if s.filesSuspect.Swap(false) {
+		*saved = s.archive.Files()
+	}
+	// With no revision the list is only what could be read at the start, and an empty one is no news.
+	if known := target.Revision > 0 || target.Files != nil; known && !reflect.DeepEqual(*saved, target.Files) && s.archive.SaveFiles(target.Files) == nil {
+		*saved = target.Files
+	}
+	if s.Diverged() != nil {
+		return nil
+	}
+	return errors.Join(s.repairBlobs(ctx, target), s.fetchPieces(ctx, target))
+}
+
+// repairBlobs fetches those that are damaged or missing.
+func (s *Syncer) repairBlobs(ctx context.Context, target archive.Inventory) (failure error) {
+	items := slices.DeleteFunc(s.archive.Damage(), func(item archive.Item) bool { return item.Number > 0 })
 	for _, hash := range target.Blobs() {
 		if !s.archive.HasBlob(hash) {
 			items = append(items, archive.Item{Hash: hash})
@@ -194,15 +199,10 @@ func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure 
 	}
 	for _, item := range items {
 		err := s.restore(ctx, item)
-		if err != nil && item.Number == 0 && target.Revision > 0 && !slices.Contains(target.Blobs(), item.Hash) {
+		if now := s.Wanted(); err != nil && now.Revision > 0 && !slices.Contains(now.Blobs(), item.Hash) {
 			err = s.archive.SetAside(item) // nothing names it, so no other store need have it
 		}
-		if err != nil {
-			failure = err
-		}
-		if s.Wanted().Head != target.Head {
-			break
-		}
+		failure = cmp.Or(err, failure)
 	}
 	return failure
 }
@@ -214,7 +214,8 @@ func (s *Syncer) scrub(ctx context.Context) {
 		took := process.Time(func() { read = s.archive.Scrub(ctx) })
 		s.scrubbed.Store(true)
 		s.filesSuspect.Store(true)
-		s.signal()
+		s.logLoop.signal()
+		s.looseLoop.signal()
 		pause := took
 		if s.archive.Checked() {
 			pause = scrubPause(took, read)

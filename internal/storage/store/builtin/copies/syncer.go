@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,19 +36,20 @@ type Syncer struct {
 	log     *slog.Logger
 	life    context.Context // work that outlasts its call belongs to it
 
-	wake     chan struct{}
+	// The log and the loose files, which are the blobs and pieces, each have a loop. So a file that is missing holds up no segment.
+	logLoop, looseLoop loop
+
 	replayed chan struct{} // closed once the archive has read what it had on disk
-	working  sync.Mutex    // held while the archive's log is changed
-	leapt    time.Time     // when leap last ended. It needs working
+	leapt    time.Time     // when leap last ended. It needs logLoop.working
 
 	savingKeyring sync.Mutex
 	stragglers    stragglers
+	ahead         waitingBodies
 	writing       *semaphore.Weighted // the bytes that are being staged
 
 	scrubbed, diverged atomic.Bool
 	filesSuspect       atomic.Bool // asks for the saved list of model files to be read again
 	fetched            atomic.Int64
-	obstacle           atomic.Value // a string
 
 	mu     sync.Mutex
 	target archive.Inventory
@@ -57,7 +59,8 @@ type Syncer struct {
 func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Syncer {
 	return &Syncer{
 		archive: a, peers: others, log: log, life: life, writing: semaphore.NewWeighted(maxItem),
-		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Files: a.Files(), Keyring: a.Keyring()},
+		logLoop: loop{wake: make(chan struct{}, 1)}, looseLoop: loop{wake: make(chan struct{}, 1)},
+		replayed: make(chan struct{}), target: archive.Inventory{Files: a.Files(), Keyring: a.Keyring()},
 	}
 }
 
@@ -77,21 +80,22 @@ func (s *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
 	}
 	if inventory.Head.Number > s.target.Head.Number {
 		s.target.Head = inventory.Head
+		s.archive.Announce(inventory.Head)
 	}
 	if inventory.Revision > s.target.Revision {
 		s.target.Files, s.target.Pieces, s.target.Revision = inventory.Files, inventory.Pieces, inventory.Revision
+		s.looseLoop.signal()
 	}
 	if inventory.Keyring.Serial > 0 && !s.target.Keyring.Replaces(inventory.Keyring) {
 		s.target.Keyring = inventory.Keyring
 	}
-	s.signal()
+	s.logLoop.signal()
 }
 
-func (s *Syncer) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+func (s *Syncer) announce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.archive.Announce(s.target.Head)
 }
 
 // Head returns the end of the archive, once that has read what it had on disk.
@@ -116,14 +120,23 @@ func (s *Syncer) LastCommitted() store.Head {
 
 // Obstacle says why the last attempt to complete the archive failed, if it did.
 func (s *Syncer) Obstacle() string {
-	obstacle, _ := s.obstacle.Load().(string)
-	return obstacle
+	return strings.TrimSpace(s.logLoop.lastFailure() + "\n" + s.looseLoop.lastFailure())
 }
 
 // Reach returns the end of the archive, once it has a segment that is wanted.
 func (s *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
+	return await(ctx, s.archive.Head, number)
+}
+
+// AwaitAnnounced is Reach for a caller that needs the segments, and not the index. It returns the last one's number.
+func (s *Syncer) AwaitAnnounced(ctx context.Context, number uint64) (uint64, error) {
+	head, err := await(ctx, s.archive.AnnouncedHead, number)
+	return head.Number, err
+}
+
+func await(ctx context.Context, latest func() (store.Head, <-chan struct{}), number uint64) (store.Head, error) {
 	for {
-		head, grown := s.archive.Head()
+		head, grown := latest()
 		if head.Number >= number {
 			return head, nil
 		}
@@ -133,6 +146,14 @@ func (s *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
 			return head, ctx.Err()
 		}
 	}
+}
+
+// Announced returns that of the archive, once the segment has been announced.
+func (s *Syncer) Announced(ctx context.Context, number uint64) (archive.Decided, error) {
+	if _, err := s.AwaitAnnounced(ctx, number); err != nil {
+		return archive.Decided{}, err
+	}
+	return s.archive.Announced(ctx, number)
 }
 
 // Decided returns that of a segment that is wanted, once the archive has it.

@@ -21,7 +21,7 @@ func (s *server) news(ctx context.Context, after uint64) (news store.News, err e
 	ctx, cancel := context.WithTimeout(ctx, announceTime)
 	defer cancel()
 	for number := store.FirstAnnounced(after, news.Head); number <= news.Head && ctx.Err() == nil; number++ {
-		d, err := s.syncer.Decided(ctx, number)
+		d, err := s.syncer.Announced(ctx, number)
 		if err != nil {
 			continue // whoever reads the segment meets that error
 		}

@@ -30,6 +30,10 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (uint64, error) {
 		// A restart goes by this, and the scheduler may not have heard of a new incarnation yet.
 		f.Incarnation = s.peers.Incarnation().Public()
+		sent, err := s.syncer.SendAhead(ctx, body)
+		if err != nil {
+			return 0, err
+		}
 		// The first try saves a round trip by not catching up. If this store is behind, the Commit is refused, or a
 		// request seems not to be open. So any other answer than a new segment comes only from a later try.
 		for caughtUp := false; ; caughtUp = true {
@@ -42,7 +46,7 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 			case link != nil:
 				c := state.NewCommit(at, link.Segment, link.Head, f.Batches)
 				c.Horizon = s.archive.SavedBy(c.Horizon)
-				committed, err := s.commit(ctx, v, link, body, c)
+				committed, err := s.commit(ctx, v, link, sent, c)
 				if link.End(committed); committed || err != nil {
 					return link.Head.Number, err
 				}
@@ -79,8 +83,8 @@ func (s *server) readBase(ctx context.Context, v *voter.Voter, f *store.Finish) 
 
 // commit copies a link's segment beside the earlier links' copies, and proposes it after those links. The command has
 // the epoch from before the copies were made, as state.Barrier requires.
-func (s *server) commit(ctx context.Context, v *voter.Voter, link *chain.Link, body []byte, c *state.Commit) (committed bool, _ error) {
-	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: link.Head.Number, Data: slices.Concat(link.Header, body)}); err != nil {
+func (s *server) commit(ctx context.Context, v *voter.Voter, link *chain.Link, body *copies.Body, c *state.Commit) (committed bool, _ error) {
+	if err := body.StageOnMajority(ctx, link.Head.Number, link.Header); err != nil {
 		return false, err
 	}
 	if err := link.AwaitTurn(ctx); errors.Is(err, chain.ErrBroken) {
@@ -97,8 +101,8 @@ func (s *server) head(ctx context.Context, want uint64) (uint64, error) {
 	if want > 0 {
 		waiting, cancel := context.WithTimeout(ctx, builtin.PollTime)
 		defer cancel()
-		if head, err := s.syncer.Reach(waiting, want); err == nil {
-			return head.Number, nil
+		if head, err := s.syncer.AwaitAnnounced(waiting, want); err == nil {
+			return head, nil
 		}
 	}
 	// Before answering "no news", make sure that this store is up to date.

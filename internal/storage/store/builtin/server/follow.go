@@ -79,10 +79,10 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		next := &page.Next
 		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
 			hasOtherNews := len(page.Accepted)+len(page.Decided) > 0
-			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && (hasOtherNews || s.acceptsFirst(ctx, v, *next)) {
+			if announced, _ := s.archive.AnnouncedHead(); announced.Number <= next.Segment && (hasOtherNews || s.acceptsFirst(ctx, v, *next)) {
 				break // send what is ready, rather than wait for this store's archive
 			}
-			segment, err := s.syncer.Decided(ctx, next.Segment+1)
+			segment, err := s.syncer.Announced(ctx, next.Segment+1)
 			if err != nil {
 				return none, err
 			}
@@ -103,7 +103,7 @@ func (s *server) acceptsFirst(ctx context.Context, v *voter.Voter, at builtin.Cu
 	defer cancel()
 	go func() {
 		defer cancel()
-		s.syncer.Reach(ctx, at.Segment+1) // if it fails, so does the reading of the segment
+		s.syncer.AwaitAnnounced(ctx, at.Segment+1) // if it fails, so does the reading of the segment
 	}()
 	_, err := v.Machine().Await(ctx, func(m state.Meta) bool { return m.Sequence > at.Sequence })
 	return err == nil

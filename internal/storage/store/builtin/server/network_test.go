@@ -29,6 +29,8 @@ type network struct {
 	parted sync.Map
 	// muted has the names whose Raft messages alone are held back.
 	muted sync.Map
+	// While narrow is set, a connection for the stores' own calls stalls once it has carried a MiB one way. stalled says that one has.
+	narrow, stalled atomic.Bool
 	// resets counts the times that all connections were to end, and lose what had been held back.
 	resets atomic.Int64
 	// roundTrip is the time.Duration between any two stores, and between a gateway and any store but the one that is beside it.
@@ -103,8 +105,13 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	pump := func(dst, src net.Conn) {
 		write, end := n.delayed(dst, from, to)
 		defer end()
-		for buffer := make([]byte, 32<<10); ; {
+		for buffer, carried := make([]byte, 32<<10), 0; ; {
 			size, err := src.Read(buffer)
+			if n.narrow.Load() && strings.HasPrefix(from, "store") && state.NegotiatedProtocol == "h2" {
+				for carried += size; carried > 1<<20 && n.narrow.Load() && n.d.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+					n.stalled.Store(true)
+				}
+			}
 			for n.holdsBack(pair, state.NegotiatedProtocol != "h2") {
 				time.Sleep(20 * time.Millisecond)
 			}

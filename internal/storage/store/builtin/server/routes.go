@@ -73,6 +73,7 @@ func (s *server) routes() http.Handler {
 	route(guarded, s, builtin.KeyringCall, s.keyring)
 	route(guarded, s, builtin.ExpiredCall, s.expired)
 
+	route(guarded, s, copies.AheadCall, s.syncer.Ahead)
 	route(guarded, s, copies.StageCall, s.syncer.Stage)
 	route(guarded, s, copies.CommittedCall, s.syncer.Committed)
 	route(guarded, s, copies.OfferCall, s.syncer.Offer)
