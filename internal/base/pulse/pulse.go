@@ -43,6 +43,7 @@ type Pulse struct {
 	// slowest is the longest recent delay of an answer or of a beat.
 	slowest  time.Duration
 	answered bool // ever
+	starved  bool // by the peer's own word, in its last answer
 	// quickest is the shortest recent delay of an answer, or zero if none has been timed.
 	quickest time.Duration
 }
@@ -120,22 +121,25 @@ func (p *Pulse) Prompt() bool { return p.answered && 2*p.waited < p.Limit() }
 
 // Suspects marks the silent peers among some that can stand in for each other, provided that one of them is prompt. If none is,
 // the fault may be the observer's own, and there is nobody to turn to. A peer that has never answered is held to the limit of the
-// prompt peers.
+// prompt peers. A peer that says it is starved is suspect too, provided that a prompt peer is not starved.
 func Suspects(peers []*Pulse) []bool {
 	var promptLimit time.Duration
+	var anyFit bool
 	for _, p := range peers {
 		if p.Prompt() {
-			promptLimit = max(promptLimit, p.Limit())
+			promptLimit, anyFit = max(promptLimit, p.Limit()), anyFit || !p.starved
 		}
 	}
 	suspects := make([]bool, len(peers))
 	for i, p := range peers {
-		suspects[i] = promptLimit > 0 && (p.Silent() || !p.answered && p.waited >= promptLimit)
+		silent := promptLimit > 0 && (p.Silent() || !p.answered && p.waited >= promptLimit)
+		suspects[i] = silent || p.starved && anyFit
 	}
 	return suspects
 }
 
 // Near marks the peers that are not far, beside the nearest. It marks none unless some are far, so on one site nothing goes by distance.
+// A starved peer is slower than a far one, so it is never marked.
 func Near(peers []*Pulse) []bool {
 	var nearest, farthest time.Duration
 	for _, p := range peers {
@@ -145,7 +149,7 @@ func Near(peers []*Pulse) []bool {
 	}
 	near := make([]bool, len(peers))
 	for i, p := range peers {
-		near[i] = p.quickest > 0 && p.quickest < nearest+FarBy && farthest >= nearest+FarBy
+		near[i] = !p.starved && p.quickest > 0 && p.quickest < nearest+FarBy && farthest >= nearest+FarBy
 	}
 	return near
 }

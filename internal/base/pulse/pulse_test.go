@@ -186,3 +186,22 @@ func TestDistanceGoesByTheQuickestAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedPeerIsSuspectOnlyBesideOneThatIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the watcher to stop
+		const starvedAndNear, alsoStarved, far = 0, 1, 2
+		w := &Watcher[int]{Linger: time.Second, Probe: func(_ context.Context, peer int) error {
+			if peer != far {
+				return ErrStarved
+			}
+			time.Sleep(3 * FarBy)
+			return nil
+		}}
+		pulses := func() []*Pulse { return []*Pulse{w.Of(starvedAndNear), w.Of(alsoStarved), w.Of(far)} }
+		until(5*time.Second, func() bool { return pulses() == nil })
+		if all := pulses(); !slices.Equal(Suspects(all), []bool{true, true, false}) || slices.Contains(Suspects(all[:far]), true) || Near(all)[starvedAndNear] {
+			t.Errorf("the suspects are %v, or among the starved %v, and the near ones %v", Suspects(all), Suspects(all[:far]), Near(all))
+		}
+	})
+}

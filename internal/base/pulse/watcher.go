@@ -3,14 +3,18 @@ package pulse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
 
+// ErrStarved is the answer of a peer that runs, and is short of processor time.
+var ErrStarved = errors.New("the peer is short of processor time")
+
 // A Watcher keeps a Pulse for each peer that it is asked about, by probing the peer at every beat. It stops probing a peer that
 // nobody has asked about for Linger, so it needs no closing. It is safe for concurrent use.
 type Watcher[Peer comparable] struct {
-	// Probe makes a call that takes the peer no work. An error counts as no answer.
+	// Probe makes a call that takes the peer no work. Any error but ErrStarved counts as no answer.
 	Probe  func(context.Context, Peer) error
 	Linger time.Duration
 	// Life, unless it is nil, stops all probes at once when it ends.
@@ -79,9 +83,10 @@ func (w *Watcher[Peer]) probe(ctx context.Context, peer Peer, state *watched, be
 	err := w.Probe(ctx, peer)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if state.probing = false; err != nil {
+	if state.probing = false; err != nil && err != ErrStarved {
 		return
 	}
+	state.starved = err == ErrStarved
 	if state.asked.Before(began) { // an earlier probe has failed, so this one timed the end of an outage, and no round trip
 		state.Withdraw()
 	}

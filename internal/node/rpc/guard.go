@@ -32,7 +32,7 @@ func (c *Credentials) guard(h http.Handler) http.Handler {
 	strangers, common := c.strangersHandler(), http.NewServeMux()
 	nothing := func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil }
 	PingCall.Handle(common, nothing)
-	probeCall.Handle(common, nothing)
+	probeCall.Handle(common, c.answerProbe)
 	warmCall.Handle(common, nothing)
 	ClockCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*time.Time, error) { return new(c.WallClock()), nil })
 	DescribeCall.Handle(common, func(context.Context, pki.Identity, *struct{}) (*Description, error) {

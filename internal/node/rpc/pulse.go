@@ -8,6 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
+	"github.com/sliceproof/sliceproof/internal/node/pki"
 )
 
 // pulseLinger outlasts the pauses between a running node's calls to one peer.
@@ -24,11 +25,21 @@ func (c *Credentials) Pulse(peer cluster.Peer) *pulse.Pulse {
 
 // probe takes the in-line lane, or a peer that is being sent much would seem slow to answer.
 func (c *Credentials) probe(ctx context.Context, peer cluster.Peer) error {
-	_, err := probeCall.Call(service.WithLane(ctx, service.InLine), c, peer, &struct{}{})
+	starved, err := probeCall.Call(service.WithLane(ctx, service.InLine), c, peer, &struct{}{})
+	if err == nil && *starved {
+		return pulse.ErrStarved
+	}
 	return err
 }
 
-var probeCall = Method[struct{}, struct{}]{
+// TellIfStarved has this node's peers turn to others of its role, for as long as starved reports true. It must come before the node serves.
+func (c *Credentials) TellIfStarved(starved func() bool) { c.starved = starved }
+
+func (c *Credentials) answerProbe(context.Context, pki.Identity, *struct{}) (*bool, error) {
+	return new(c.starved != nil && c.starved()), nil
+}
+
+var probeCall = Method[struct{}, bool]{
 	Path: "/cluster/pulse", Callers: []cluster.Role{cluster.Gateway, cluster.Scheduler}, MaxRequest: 16,
 }
 

@@ -57,7 +57,8 @@ type Credentials struct {
 	settledPause  time.Duration                   // between calls about keys that a gateway was sure of
 	stopFollowing func()                          // nil but for LoadOperator's
 
-	pulses pulse.Watcher[cluster.Peer]
+	pulses  pulse.Watcher[cluster.Peer]
+	starved func() bool // may be nil
 
 	mu        sync.Mutex
 	stores    []cluster.Peer   // replaced, never changed in place

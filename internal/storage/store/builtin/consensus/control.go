@@ -43,11 +43,11 @@ func (n *Node[R]) Campaign() { n.drive(func() { n.raw.Campaign() }) }
 // AskForLead asks the leader to hand over to this member.
 func (n *Node[R]) AskForLead() { n.drive(func() { n.raw.TransferLeader(id(n.config.Self)) }) }
 
-// HandOver spares the cluster an election, if this member leads it and is about to stop.
-func (n *Node[R]) HandOver() {
+// HandOver spares the cluster an election, if this member leads it and is about to stop or is too slow. It chooses among the members that are fit.
+func (n *Node[R]) HandOver(isFit func(member int) bool) {
 	var newLeader chan struct{}
 	n.drive(func() {
-		if n.transferLead() {
+		if n.transferLead(isFit) {
 			newLeader = n.newLeader
 		}
 	})
@@ -61,11 +61,14 @@ func (n *Node[R]) HandOver() {
 	}
 }
 
-// transferLead asks the most advanced follower to lead, if this member does. It needs n.mu.
-func (n *Node[R]) transferLead() bool {
+// AnyMember is for a HandOver that has no choice.
+func AnyMember(int) bool { return true }
+
+// transferLead asks the most advanced of the fit followers to lead, if this member does. It needs n.mu.
+func (n *Node[R]) transferLead(isFit func(member int) bool) bool {
 	var successor, match uint64
 	n.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
-		if member != n.leader && p.Match > match {
+		if member != n.leader && p.Match > match && isFit(int(member)-1) {
 			successor, match = member, p.Match
 		}
 	})

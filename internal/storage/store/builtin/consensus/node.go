@@ -159,7 +159,7 @@ func (n *Node[R]) tick() {
 		n.raw.Tick()
 	}
 	if since := n.writingSince.Load(); since != nil && time.Since(*since) > stallTime {
-		n.transferLead()
+		n.transferLead(AnyMember)
 	}
 }
 

@@ -45,6 +45,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Full reports whether the store has no room for new work.
 	Full func() bool
+	// Starved reports whether the store is short of processor time.
+	Starved func() bool
 	// Started is told of each start of the voter, and how that was allowed.
 	Started func(how string)
 }
@@ -240,7 +242,7 @@ func (m *Member) report() recovery.Report {
 	return recovery.Report{
 		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
 		Voting: running != nil, Leaderless: running != nil && !running.Status().Led,
-		Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
+		Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(), Starved: m.Starved(),
 		Coordinating: m.coordinating.Load() || m.inForcedRecovery(), Beginning: m.Disk.Carried(), Process: m.process,
 		Spares: m.Pact().Spares(), Unused: m.unused.Load(), Failing: m.Disk.Fault() != nil || m.unreadable.Load() != nil,
 		Remembers: running != nil || m.Disk.Remembers(), Established: m.established.Load(), Intent: m.Disk.Intent(),

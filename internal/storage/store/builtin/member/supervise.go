@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/recovery"
 )
@@ -37,6 +38,7 @@ func (m *Member) Run(ctx context.Context) error {
 	}()
 	beside.Go(func() { m.keepPact(ctx) })
 	beside.Go(func() { m.keepRenewing(ctx) })
+	beside.Go(func() { m.yieldWhenStarved(ctx) })
 	// A copy is made beside this loop, since it may take long, and surveys must go on.
 	failures := 0 // in a row
 	startCopy := func(doing string, copy func(context.Context, cluster.Peer) error, donor int) {
@@ -191,7 +193,7 @@ func (m *Member) shutDown() {
 	m.pact.do(func(*recovery.Pact) { m.pact.stopping = true })
 	m.leaveGuarantors()
 	if v := m.running.Load(); v != nil {
-		v.HandOver()
+		v.HandOver(consensus.AnyMember)
 	}
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()

@@ -34,7 +34,7 @@ func serveRecoveries(t *testing.T, config *cluster.Config, beforeFreeze func()) 
 	m := must(New(Config{
 		Disk:   must(voter.OpenDisk(config, others.Incarnation().ID(), 0, log)),
 		Syncer: copies.New(t.Context(), a, others, log), Peers: others, Log: log,
-		Full: func() bool { return false }, Started: func(string) {},
+		Full: func() bool { return false }, Starved: func() bool { return false }, Started: func(string) {},
 	}))
 	mux := http.NewServeMux()
 	peers.ReportCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*recovery.Report, error) {

@@ -98,6 +98,7 @@ type Report struct {
 	Full         bool // the disk has no room for new work
 	Coordinating bool // the store is making a recovery's calls, or is in a forced recovery
 	Failing      bool // the disk returns errors
+	Starved      bool // the store is short of processor time
 
 	// These predict the fields of a LogReport that have the same names.
 	Beginning, Unused      bool

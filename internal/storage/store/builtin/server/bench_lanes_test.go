@@ -25,19 +25,23 @@ var (
 	loneRate   = flag.Int("lone", 1600, "other lone requests a second")
 	lineRate   = flag.Int("lines", 16000, "jobs' lines a second")
 	apart      = flag.Duration("apart", 30*time.Millisecond, "the round trip between two stores")
+	starveFor  = flag.Duration("starve", 0, "leave the leader this much of every 100 ms, and time only the steps that begin 5 s later")
 	idleJobs   = flag.Int("idle-jobs", 0, "jobs that stay open meanwhile")
 )
 
 // waits are the times of some steps, by their names.
 type waits struct {
 	mu    sync.Mutex
+	from  time.Time
 	steps map[string][]time.Duration
 }
 
 func (w *waits) add(step string, since time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.steps[step] = append(w.steps[step], time.Since(since))
+	if since.After(w.from) {
+		w.steps[step] = append(w.steps[step], time.Since(since))
+	}
 }
 
 // noise stands for so many encrypted bytes.
@@ -79,6 +83,10 @@ func BenchmarkLanes(b *testing.B) {
 	ctx, stop := context.WithCancel(d.ctx)
 	defer stop()
 	inLine, w, end := service.WithLane(ctx, service.InLine), &waits{steps: map[string][]time.Duration{}}, time.Now().Add(*loadTime)
+	if *starveFor > 0 {
+		w.from = time.Now().Add(5 * time.Second)
+		defer d.starve(leader, *starveFor)()
+	}
 	var decided atomic.Int64
 	offer := func(perSecond float64, f func()) {
 		work.Go(func() {
@@ -162,5 +170,7 @@ func BenchmarkLanes(b *testing.B) {
 		b.ReportMetric(float64(times[len(times)/2].Milliseconds()), step+"-p50-ms")
 		b.ReportMetric(float64(times[len(times)*99/100].Milliseconds()), step+"-p99-ms")
 	}
-	d.stop(d.all()...)
+	if *starveFor == 0 {
+		d.stop(d.all()...) // which writes the profiles
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
@@ -130,4 +131,28 @@ func TestAMissingPieceHoldsUpNoSegment(t *testing.T) {
 	if time.Since(started) > time.Minute {
 		t.Error("the segment entered the index only once the search for the piece had ended")
 	}
+}
+
+// starve leaves a store so much of every 100 ms, as a control group's quota does, until relent is called.
+func (d *drill) starve(i int, runFor time.Duration) (relent func()) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		for process.Sleep(ctx, runFor) {
+			d.signal(syscall.SIGSTOP, i)
+			time.Sleep(100*time.Millisecond - runFor)
+			d.signal(syscall.SIGCONT, i)
+		}
+	})
+	return func() { cancel(); starving.Wait() }
+}
+
+func TestAStarvedStoreIsRelieved(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	starved, credentials := d.leader(), must(rpc.LoadCredentials(d.config("gateway-1")))
+	defer d.starve(starved, 10*time.Millisecond)()
+	eventually(t, "another store leads", func() bool { return d.leader() != starved })
+	eventually(t, "gateways ask the other stores first", func() bool { return credentials.Suspects(credentials.Stores())[starved] })
+	d.decide("x", "proof")
 }

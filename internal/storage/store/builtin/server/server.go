@@ -24,6 +24,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/durable"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/starvation"
 	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/daemon"
@@ -76,6 +77,13 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 }
 
 func run(ctx context.Context, n *daemon.Node, log *slog.Logger) error {
+	var meter starvation.Meter
+	starved := func() bool { return meter.Starved(time.Now()) }
+	n.Credentials.TellIfStarved(starved)
+	n.Go(func(life context.Context) {
+		meter.Watch(life, nil, func() { log.Warn("this store is short of processor time") })
+	})
+
 	var routes atomic.Pointer[http.Handler]
 	serve := func(h http.Handler) {
 		if routes.Swap(&h) == nil {
@@ -99,7 +107,7 @@ func run(ctx context.Context, n *daemon.Node, log *slog.Logger) error {
 	}
 	defer lock.Close()
 	s, err := daemon.Outwait(ctx, log, func() (*server, error) {
-		s, err := open(n, log)
+		s, err := open(n, starved, log)
 		return s, explain(err)
 	})
 	if s == nil {
@@ -140,7 +148,7 @@ func awaitLock(ctx context.Context, data string, log *slog.Logger) (*flock.Flock
 }
 
 // open reads the data folder. The caller must close the archive.
-func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
+func open(n *daemon.Node, starved func() bool, log *slog.Logger) (_ *server, err error) {
 	config := n.Config
 	if err := voter.CheckNoSealFile(config.Data); err != nil {
 		return nil, err
@@ -172,7 +180,7 @@ func open(n *daemon.Node, log *slog.Logger) (_ *server, err error) {
 	s.archive.Only = s.peers.Count == 1
 	s.syncer = copies.New(n.Life, s.archive, s.peers, log)
 	s.member, err = member.New(member.Config{
-		Disk: disk, Syncer: s.syncer, Peers: s.peers, Log: log, Full: s.full,
+		Disk: disk, Syncer: s.syncer, Peers: s.peers, Log: log, Full: s.full, Starved: starved,
 		Started: func(how string) { s.metrics.recoveries.WithLabelValues(how).Inc() },
 	})
 	if err != nil {

@@ -224,9 +224,9 @@ func (v *Voter) Leads() bool {
 	return status.Led && status.Leader == v.disk.self
 }
 
-// Campaign stands for election at once, and HandOver passes the lead to another store.
-func (v *Voter) Campaign() { v.node.Campaign() }
-func (v *Voter) HandOver() { v.node.HandOver() }
+// Campaign stands for election at once, and HandOver passes the lead to a store that is fit.
+func (v *Voter) Campaign()                           { v.node.Campaign() }
+func (v *Voter) HandOver(isFit func(store int) bool) { v.node.HandOver(isFit) }
 
 // AskForLead asks the leader to hand over to this store.
 func (v *Voter) AskForLead() { v.node.AskForLead() }
