@@ -85,7 +85,7 @@ func (t *Tree) Root() [32]byte { return t.root }
 
 // Prove returns the place of the i-th leaf, and its path to the root.
 func (t *Tree) Prove(i int) (place uint32, path tlog.RecordProof) {
-	path = make(tlog.RecordProof, 0, depth)
+	path = make(tlog.RecordProof, 0, depth+1) // with room for a step below the place
 	for node := Size + t.places[i]; node > 1; node /= 2 {
 		sibling, full := t.forks[node^1]
 		if !full {

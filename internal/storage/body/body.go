@@ -223,6 +223,13 @@ func (b *Body) Leaf(r *Row, card *receipt.Card) (logproof.Leaf, error) {
 			return logproof.Leaf{}, cmp.Or(err, ErrMalformed)
 		}
 	}
+	return b.leaf(r, r.Record(tree)), nil
+}
+
+// ResultLeaf is Leaf for a result that is known to be In its tree, given its receipt's Own.
+func (b *Body) ResultLeaf(r *Row, own []byte) logproof.Leaf { return b.leaf(r, r.resultRecord(own)) }
+
+func (b *Body) leaf(r *Row, record []byte) logproof.Leaf {
 	place, path := b.leaves().Prove(r.Index)
-	return logproof.Leaf{Position: place, Record: r.Record(tree), Path: path}, nil
+	return logproof.Leaf{Position: place, Record: record, Path: path}
 }

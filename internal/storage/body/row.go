@@ -60,9 +60,13 @@ func (r *Row) Receipt(tree *receipt.Tree) *receipt.Receipt {
 func (r *Row) Record(tree *receipt.Tree) []byte {
 	h := r.Header
 	if r.Failure == "" {
-		return logproof.ResultRecord(r.nonce, h.Fingerprint, h.Model, r.Receipt(tree).Own())
+		return r.resultRecord(r.Receipt(tree).Own())
 	}
 	return logproof.Failure{
 		Fingerprint: h.Fingerprint, Model: h.Model, InputCommitment: h.InputCommitment, Tenant: h.Key.Tenant, ID: h.Key.ID, Reason: r.Failure,
 	}.Record(r.nonce)
+}
+
+func (r *Row) resultRecord(own []byte) []byte {
+	return logproof.ResultRecord(r.nonce, r.Header.Fingerprint, r.Header.Model, own)
 }

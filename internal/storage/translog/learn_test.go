@@ -2,11 +2,15 @@ package translog_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/mod/sumdb/note"
+
 	"github.com/sliceproof/sliceproof/internal/storage/store"
+	"github.com/sliceproof/sliceproof/internal/storage/translog"
 	"github.com/sliceproof/sliceproof/internal/storage/translog/logtest"
 )
 
@@ -39,4 +43,20 @@ func TestALogThatLearnsEachHeadingReadsNone(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACheckpointIsSignedAgainOnceTheKeysChange(t *testing.T) {
+	h := logtest.New().Fail(time.Now(), "alice", "a")
+	var signers []note.Signer
+	log := translog.New(h, h.Body, nil, func() []note.Signer { return signers })
+	for count := 1; count <= 2; count++ {
+		private, _, _ := note.GenerateKey(rand.Reader, "log")
+		signer, _ := note.NewSigner(private)
+		signers = append(signers, signer)
+		for range 2 {
+			if signed, err := log.Checkpoint(t.Context(), 1); bytes.Count(signed, []byte("— log ")) != count {
+				t.Errorf("with %d keys the checkpoint is %s: %v", count, signed, err)
+			}
+		}
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -59,7 +61,8 @@ type Log struct {
 	blocks *cache.Cache[uint64, *Block]
 	// The large subtrees' hashes are kept apart, so that a long computation does not push out its own progress.
 	hashes, largeHashes *lru.Cache[subtree, tlog.Hash]
-	reading, writing    optional // of the stores' cache
+	reading, writing    optional                              // of the stores' cache
+	signed              [256]atomic.Pointer[signedCheckpoint] // by size
 }
 
 // New returns a log that signs each note with all of the keys that signers then returns. They have one name.
@@ -132,13 +135,28 @@ func (l *Log) Tree(ctx context.Context, size uint64) (c logproof.Checkpoint, err
 	return c, err
 }
 
-// Checkpoint is Tree, signed.
+// Checkpoint is Tree, signed. The caller may append to it, but must not change it.
 func (l *Log) Checkpoint(ctx context.Context, size uint64) ([]byte, error) {
 	c, err := l.Tree(ctx, size)
 	if err != nil {
 		return nil, err
 	}
-	return c.Sign(l.signers()...)
+	signers, slot := l.signers(), &l.signed[size%uint64(len(l.signed))]
+	if last := slot.Load(); last != nil && last.Checkpoint == c && slices.Equal(last.by, signers) {
+		return last.note, nil
+	}
+	signed, err := c.Sign(signers...)
+	if signed = slices.Clip(signed); err == nil {
+		slot.Store(&signedCheckpoint{c, signers, signed})
+	}
+	return signed, err
+}
+
+// A signedCheckpoint is kept, since each tenant of a segment asks for the same one.
+type signedCheckpoint struct {
+	logproof.Checkpoint
+	by   []note.Signer
+	note []byte
 }
 
 // Consistency returns the proof that the tree of one size extends that of a smaller or equal one.
@@ -157,7 +175,7 @@ func (l *Log) Inclusion(ctx context.Context, segment uint64, key store.Key) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return l.inclusionOf(ctx, segment, leaf)
+	return l.InclusionOf(ctx, segment, leaf)
 }
 
 // LossInclusion returns the inclusion file of a segment's first notice of a loss.
@@ -170,13 +188,14 @@ func (l *Log) LossInclusion(ctx context.Context, segment uint64) ([]byte, error)
 		if _, is := logproof.ParseNotice(record).(logproof.Loss); is {
 			leaf := logproof.Leaf{Record: record}
 			leaf.Position, leaf.Path = s.Leaves().Prove(len(s.Outcomes) + i)
-			return l.inclusionOf(ctx, segment, leaf)
+			return l.InclusionOf(ctx, segment, leaf)
 		}
 	}
 	return nil, fmt.Errorf("segment %d has no notice of a loss", segment)
 }
 
-func (l *Log) inclusionOf(ctx context.Context, segment uint64, leaf logproof.Leaf) ([]byte, error) {
+// InclusionOf is Inclusion for a caller that has the leaf.
+func (l *Log) InclusionOf(ctx context.Context, segment uint64, leaf logproof.Leaf) ([]byte, error) {
 	b, err := l.block(ctx, segment)
 	if err != nil {
 		return nil, err

@@ -44,7 +44,7 @@ var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
 	Story: "A gateway releases the score of the segment's first row, beside the right receipt.",
 	Edits: []Edit{{"internal/role/gateway/results/outcome.go", "codes := b.row.Output",
-		"s, _ := r.Body(ctx, h.Key.Tenant, status.Segment)\nrows, _ := s.Rows(s.Tenants[0])\ncodes := rows[0].Output"}},
+		"s := b.batch\nrows, _ := s.Rows(s.Tenants[0])\ncodes := rows[0].Output"}},
 }, {
 	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=none",
 	Story: "Nobody verifies a stack, and the provers spoil every one.",

@@ -1,8 +1,10 @@
 package jobs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -33,8 +35,12 @@ type shape func(store.Status, api.Line) any
 type item struct {
 	status                   store.Status
 	withProof, withInclusion bool
-	encoded                  []byte
-	err                      error
+	// These are what may have to be waited for. The evidence lacks the leaf of a result that makes its own.
+	found    results.Found
+	evidence api.Evidence
+
+	encoded []byte
+	err     error
 }
 
 func (h *Handler) newAnswer(c *call.Call, q *call.Query, contentType string) *answer {
@@ -126,14 +132,13 @@ func (a *answer) makeGroup(segment results.Hold, statuses []store.Status, as sha
 	if a.call.TakeTurn != nil {
 		a.call.TakeTurn(time.Duration(len(items)) * limit.OutcomeWork)
 	}
-	parallel.Ranges(len(items), 32, func(lo, hi int) {
-		for i := lo; i < hi; i++ {
-			items[i].encoded, items[i].err = a.encode(ctx, items[i], as)
-			if items[i].err != nil {
-				return // the answer ends here
-			}
+	for i := range items {
+		if items[i].err = a.find(ctx, &items[i]); items[i].err != nil {
+			items = items[:i+1] // the answer ends here
+			break
 		}
-	})
+	}
+	parallel.Ranges(len(items), 32, func(lo, hi int) { limit.OnBulkCore(func() { a.encode(items[lo:hi], as) }) })
 	return items, nil
 }
 
@@ -157,30 +162,62 @@ func (a *answer) size(ctx context.Context, it item) (int, error) {
 	return copies*size + results.OutputBytes(card), nil
 }
 
-func (a *answer) encode(ctx context.Context, it item, as shape) ([]byte, error) {
-	outcome, result, err := a.Results.Describe(ctx, it.status)
-	line := api.Line{Outcome: outcome}
-	if result != nil && a.receipts {
-		if line.Receipt, line.ProofHash = result.Head(a.card), &result.ProofHash; it.withProof {
-			line.Proof = result.Proof
-		}
+// find does all for an item that may have to wait, so that no core is kept meanwhile.
+func (a *answer) find(ctx context.Context, it *item) (err error) {
+	if it.found, err = a.Results.Find(ctx, it.status, nil); err != nil || !a.inclusion {
+		return err
 	}
-	if err == nil && a.inclusion {
-		err = a.addInclusion(ctx, &line.Evidence, it)
-	}
-	return call.Encode(as(it.status, line)), err
-}
-
-func (a *answer) addInclusion(ctx context.Context, to *api.Evidence, it item) error {
 	segment, key := it.status.Segment, it.status.Header.Key
+	if it.evidence.Segment = segment; it.found.HasLeaf() && !it.withInclusion {
+		return nil
+	}
+	if _, _, err := it.found.Describe(); err != nil { // whose refusal says more than the log's would
+		return err
+	}
 	leaf, err := a.Log.LeafOf(ctx, segment, key)
-	if to.Segment, to.Leaf = segment, leaf.Bytes(); err != nil || !it.withInclusion {
+	if it.evidence.Leaf = leaf.Bytes(); err != nil || !it.withInclusion {
 		return err
 	}
 	// An old hash can take some tens of segments to compute.
 	return a.hashing.Do(ctx, a.call.Tenant, func() error {
-		file, err := a.Log.Inclusion(ctx, segment, key)
-		to.Inclusion = string(file)
+		file, err := a.Log.InclusionOf(ctx, segment, leaf)
+		it.evidence.Inclusion = string(file)
 		return err
 	})
+}
+
+// encode lets go of the items' segment, so that a slow reader holds none.
+func (a *answer) encode(items []item, as shape) {
+	var all bytes.Buffer
+	encoder := json.NewEncoder(&all)
+	for i := range items {
+		it, start := &items[i], all.Len()
+		if it.err == nil {
+			var line api.Line
+			if line, it.err = a.line(it); it.err == nil {
+				it.err = encoder.Encode(as(it.status, line))
+			}
+		}
+		it.encoded, it.found = all.Bytes()[start:], results.Found{}
+		if i == 1 { // which has no seal, and is about as long as the rest
+			all.Grow(len(it.encoded) * (len(items) - 1))
+		}
+	}
+}
+
+func (a *answer) line(it *item) (line api.Line, err error) {
+	var result *results.Result
+	line.Evidence = it.evidence
+	if line.Outcome, result, err = it.found.Describe(); result == nil {
+		return line, err
+	}
+	if a.receipts {
+		if line.Receipt, line.ProofHash = result.Head(a.card), &result.ProofHash; it.withProof {
+			line.Proof = result.Proof
+		}
+	}
+	if a.inclusion && line.Leaf == nil {
+		line.Leaf = result.Leaf().Bytes()
+	}
+	return line, nil
 }

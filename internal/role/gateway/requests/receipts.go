@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -186,14 +187,18 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 		ctx := results.FoundIn(ctx, status.Segment)
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		paid := 0 // before it is made
-		if status.Failure == "" {
-			b, err := h.Results.ResultAmong(ctx, status, refused)
-			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) || errors.Is(err, store.ErrGivenUp) {
-				a.withheld, a.why = append(a.withheld, d.ID), err
-				continue
-			} else if err != nil {
-				return err
-			}
+		found, err := h.Results.Find(ctx, status, refused)
+		var b *results.Result
+		if err == nil && status.Failure == "" {
+			b, err = found.Result()
+		}
+		if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) || errors.Is(err, store.ErrGivenUp) {
+			a.withheld, a.why = append(a.withheld, d.ID), err
+			continue
+		} else if err != nil {
+			return err
+		}
+		if b != nil {
 			if paid = 2 * b.HeadBytes(a.withCard); !c.Charge.Grow(paid, quota.Brief) {
 				return caller.ErrCrowded
 			}
@@ -203,7 +208,7 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 			}
 		}
 		if a.withInclusion {
-			h.include(ctx, &d, status, len(a.outcomes) == first)
+			h.include(ctx, &d, status, b, len(a.outcomes) == first)
 		}
 		outcome := call.Encode(d)
 		if !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {
@@ -215,16 +220,20 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 }
 
 // include leaves out what it can't make. The caller then asks for that inclusion file alone, and is told why.
-func (h *Handler) include(ctx context.Context, d *api.Decision, status store.Status, first bool) {
+func (h *Handler) include(ctx context.Context, d *api.Decision, status store.Status, result *results.Result, first bool) {
 	segment, key := status.Segment, status.Header.Key
-	if leaf, err := h.Log.LeafOf(ctx, segment, key); err == nil {
-		d.Leaf = leaf.Bytes()
+	var leaf logproof.Leaf
+	var err error
+	if result != nil && result.HasLeaf() {
+		leaf = result.Leaf()
+	} else if leaf, err = h.Log.LeafOf(ctx, segment, key); err != nil {
+		return
 	}
-	if !first {
+	if d.Leaf = leaf.Bytes(); !first {
 		return
 	}
 	makeFile := func() error {
-		file, err := h.Log.Inclusion(ctx, segment, key)
+		file, err := h.Log.InclusionOf(ctx, segment, leaf)
 		d.Inclusion = string(file)
 		return err
 	}

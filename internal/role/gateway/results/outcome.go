@@ -36,13 +36,17 @@ func OutputBytes(card *receipt.Card) (bytes int) {
 func (r *Reader) Outcome(ctx context.Context, status store.Status) (api.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
-	o, _, err := r.Describe(ctx, status)
+	f, err := r.Find(ctx, status, nil)
+	if err != nil {
+		return api.Outcome{}, err
+	}
+	o, _, err := f.Describe()
 	return o, err
 }
 
-// Describe is Outcome for a caller that has bounded its time. It also returns the result, if there is one.
-func (r *Reader) Describe(ctx context.Context, status store.Status) (_ api.Outcome, b *Result, err error) {
-	h := status.Header
+// Describe is the rest of Outcome. It also returns the result, if there is one.
+func (f Found) Describe() (_ api.Outcome, b *Result, err error) {
+	status, h := f.status, f.status.Header
 	o := api.Outcome{ID: h.Key.ID, ModelCommitment: h.Model, InputCommitment: h.InputCommitment}
 	switch {
 	case status.State == store.Open:
@@ -50,7 +54,7 @@ func (r *Reader) Describe(ctx context.Context, status store.Status) (_ api.Outco
 	case status.Failure != "":
 		o.Status, o.Error = api.Failed, status.Failure
 	default:
-		if b, err = r.Result(ctx, status); err != nil {
+		if b, err = f.Result(); err != nil {
 			return api.Outcome{}, nil, err
 		}
 		codes := b.row.Output

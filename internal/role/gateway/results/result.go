@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // Why a whole batch is withheld, and why one of its results is.
@@ -18,25 +19,35 @@ var (
 	ErrMisplaced = errors.New("is not the request that it is said to decide")
 )
 
-// A Result is a row of a batch whose seal this process has verified. Every result that a gateway releases comes from one.
+// A Result is a row of a batch whose seal this process has verified. Every result that a gateway releases comes from one. It is for one goroutine.
 type Result struct {
 	Card      *receipt.Card
 	Proof     []byte
 	ProofHash receipt.Digest
 
-	row  *body.Row
-	tree *receipt.Tree
+	row   *body.Row
+	batch verifiedBatch
+	own   []byte // the receipt's part between its card and its seal, once that has been made
 }
 
 // Head is the receipt without the seal that ends it, and perhaps without all that comes up to the end of its card.
 func (r *Result) Head(withCard bool) []byte {
-	whole := r.row.Receipt(r.tree)
-	if !withCard {
-		return whole.Own()
+	if withCard {
+		whole := r.row.Receipt(r.batch.tree)
+		whole.Proof = nil
+		return whole.Bytes()
 	}
-	whole.Proof = nil
-	return whole.Bytes()
+	if r.own == nil {
+		r.own = r.row.Receipt(r.batch.tree).Own()
+	}
+	return r.own
 }
+
+// HasLeaf is false in format 1, whose leaves only the log can make.
+func (r *Result) HasLeaf() bool { return !r.batch.Format1 }
+
+// Leaf is the result's part of its inclusion file, if it HasLeaf.
+func (r *Result) Leaf() logproof.Leaf { return r.batch.ResultLeaf(r.row, r.Head(false)) }
 
 // HeadBytes is about the length of the Head.
 func (r *Result) HeadBytes(withCard bool) int {
@@ -52,7 +63,11 @@ func (r *Result) HeadBytes(withCard bool) int {
 // little for a whole segment, and takes the scheduler, the stores and their disks
 // out of what the first promise rests on.
 func (r *Reader) Result(ctx context.Context, status store.Status) (*Result, error) {
-	return r.ResultAmong(ctx, status, nil)
+	f, err := r.Find(ctx, status, nil)
+	if err != nil {
+		return nil, err
+	}
+	return f.Result()
 }
 
 // Refusals are the failures that one call has met, and that no cache remembers. Each concerns a segment, a version in it, or one batch.
@@ -68,50 +83,82 @@ func (f Refusals) note(name batchName, err error) error {
 	return err
 }
 
-// ResultAmong is Result for a call that wants many, and that goes on past those which are withheld. refused may be nil.
-func (r *Reader) ResultAmong(ctx context.Context, status store.Status, refused Refusals) (*Result, error) {
-	h := status.Header
+// A Found is an outcome for which all is done that may have to wait: its segment has been read, and its batch verified. What is left takes only a core.
+type Found struct {
+	reader *Reader
+	status store.Status
+	// These are only for a result.
+	card  *receipt.Card
+	batch verifiedBatch
+}
+
+// Find makes no call for a request that is open or has failed. refused is for a call that goes on past withheld results, and may be nil.
+func (r *Reader) Find(ctx context.Context, status store.Status, refused Refusals) (_ Found, err error) {
+	f := Found{reader: r, status: status}
+	if status.State != store.Open && status.Failure == "" {
+		err = f.findBatch(ctx, refused)
+	}
+	return f, err
+}
+
+// HasLeaf reports whether the outcome is a result that HasLeaf.
+func (f Found) HasLeaf() bool { return f.batch.segment != nil && !f.batch.Format1 }
+
+func (f *Found) findBatch(ctx context.Context, refused Refusals) (err error) {
+	r, status, h := f.reader, f.status, f.status.Header
 	segment, version := batchName{segment: status.Segment, index: wholeSegment}, batchName{status.Segment, wholeVersion, h.Model}
 	if err := cmp.Or(refused[segment], refused[version]); err != nil {
-		return nil, err
+		return err
 	}
 	if isPlaceOnly(status) { // the segment may have come back, and the caller then asks again
 		_, err := r.segment(ctx, h.Key.Tenant, status.Segment)
-		return nil, refused.note(segment, cmp.Or(err, fmt.Errorf("segment %d: %w", status.Segment, ErrMisplaced)))
+		return refused.note(segment, cmp.Or(err, fmt.Errorf("segment %d: %w", status.Segment, ErrMisplaced)))
 	}
-	card, err := r.Catalog.Card(ctx, h.Model)
+	f.card, err = r.Catalog.Card(ctx, h.Model)
 	if errors.Is(err, catalog.ErrForged) {
-		return nil, refused.note(version, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err))
+		return refused.note(version, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s, err := r.segment(ctx, h.Key.Tenant, status.Segment)
 	if err != nil {
-		return nil, refused.note(segment, err)
+		return refused.note(segment, err)
 	}
 	row, err := s.Find(h.Key)
 	if errors.Is(err, store.ErrExpired) {
-		return nil, err
+		return err
 	}
-	if row != nil && row.Failure == "" && row.Header == h {
-		batch := batchName{s.Number, row.Batch, h.Model}
-		if err := refused[batch]; err != nil {
-			return nil, err
-		}
-		b, err := r.verified(ctx, s, row, card)
-		if err != nil {
-			return nil, refused.note(batch, err)
-		}
-		if row, _ := b.Find(h.Key); row != nil && row.Header == h && row.In(b.tree) {
-			if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
-				r.released.note(status, b.segment)
-			}
-			return &Result{card, b.seal(), b.proofHash(), row, b.tree}, nil
-		}
+	if row == nil || row.Failure != "" || row.Header != h {
+		return f.misplaced()
 	}
-	r.withheld.Add(1)
-	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, ErrMisplaced)
+	batch := batchName{s.Number, row.Batch, h.Model}
+	if err := refused[batch]; err != nil {
+		return err
+	}
+	f.batch, err = r.verified(ctx, s, row, f.card)
+	return refused.note(batch, err)
+}
+
+// Result checks that the verified batch holds the request's row.
+func (f Found) Result() (*Result, error) {
+	h, b := f.status.Header, f.batch
+	if b.segment == nil {
+		return nil, f.misplaced()
+	}
+	row, _ := b.Find(h.Key)
+	if row == nil || row.Header != h || !row.In(b.tree) {
+		return nil, f.misplaced()
+	}
+	if row.Line == 0 { // or one job's lines would push out all that live callers are about to ask for
+		f.reader.released.note(f.status, b.segment)
+	}
+	return &Result{Card: f.card, Proof: b.seal(), ProofHash: b.proofHash(), row: row, batch: b}, nil
+}
+
+func (f Found) misplaced() error {
+	f.reader.withheld.Add(1)
+	return fmt.Errorf("row %d of segment %d %w", f.status.Row, f.status.Segment, ErrMisplaced)
 }
 
 // A batchName is a batch as some result names it.

@@ -99,7 +99,7 @@ func (h *Handler) Consistency(c *call.Call) error {
 	if size := h.Results.Head(); to > size && noHead == nil {
 		return problem.New(problem.Invalid, "to: the log has only %d entries", size)
 	}
-	return h.sendFromLog(c, plainText, false, func(ctx context.Context) ([]byte, error) {
+	return h.sendFromLog(c, plainText, h.Log.Cached(from) && h.Log.Cached(to), func(ctx context.Context) ([]byte, error) {
 		// Only a quorum knows where the log ends. But a client needs this proof to believe a result, which is served without one.
 		if noHead != nil && !h.hasSegment(ctx, to) {
 			return nil, noHead
