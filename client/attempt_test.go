@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -62,7 +63,7 @@ func (l link) gateways(t *testing.T) *gateways {
 	if err != nil {
 		t.Fatal(err)
 	}
-	gs.all[0].others.Transport = l
+	gs.all[0].others[service.Ordinary].Transport = l
 	return gs
 }
 
@@ -122,7 +123,7 @@ func (u uplink) upload(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.gateways.all[0].submissions.Transport = u
+	c.gateways.all[0].submissions[service.InLine].Transport = u
 	inputs := []receipt.Tensor{{Name: "x", Shape: []int{1, 200_000}, Datatype: "FP32", Data: make([]float64, 200_000)}}
 	var all sync.WaitGroup
 	var first sync.Once
@@ -162,7 +163,7 @@ func TestAClaimHasTimeToLeaveTheBuffersButNotForEver(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c.gateways.all[0].submissions.Transport = buffer{drainTime}
+			c.gateways.all[0].submissions[service.InLine].Transport = buffer{drainTime}
 			inputs := []receipt.Tensor{{Name: "x", Shape: []int{1, 200_000}, Datatype: "FP32", Data: make([]float64, 200_000)}}
 			start := time.Now()
 			if _, err := c.Submit(t.Context(), &receipt.Request{ID: "a", Model: "fraud", Inputs: inputs}); !errors.Is(err, want) || time.Since(start) > 5*time.Minute {
@@ -178,7 +179,7 @@ func TestOneGatewayThatHangsDoesNotPassForASlowUplink(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.gateways.all[0].submissions.Transport, c.gateways.all[1].submissions.Transport = buffer{time.Hour}, buffer{time.Second}
+		c.gateways.all[0].submissions[service.InLine].Transport, c.gateways.all[1].submissions[service.InLine].Transport = buffer{time.Hour}, buffer{time.Second}
 		start := time.Now()
 		var all sync.WaitGroup
 		for i := range 64 {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 // A call is one question for the gateways, and says how their answers are to be judged.
@@ -15,7 +17,11 @@ type call struct {
 	tenant              string // if the gateway is to check that the token is this one's
 	more                bool   // as in a Job
 	allSegments         bool   // see api.HeaderSegments
-	body                []byte
+	// lane is that of the call's context. A submission's is in line if the request is live, since admission has yet to decide.
+	lane service.Lane
+	// class is a submission's class of service. It is empty for a live one.
+	class string
+	body  []byte
 	// file, unless it is nil, is sent as if the body had it at the offset fileAt.
 	file   *io.SectionReader
 	fileAt int
@@ -29,6 +35,8 @@ type call struct {
 	until time.Time
 	// unheld is set if the gateway is asked to hold the call until it has news. It is the path that asks for an answer at once.
 	unheld string
+	// hasNews, if not nil, tells such news from the empty answer that a crowded gateway gives at once.
+	hasNews func(*answer) bool
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
 	// upload says that the body is long, and that the gateway may read it slowly. So it gets a connection of its own:
@@ -36,6 +44,8 @@ type call struct {
 	upload bool
 	// sharing says that other bodies may be on the uplink. If no gateway answers and one has timed out, the call ends with errSlow.
 	sharing bool
+	// uploadWeight is what the submission holds of maxUploading.
+	uploadWeight int64
 	// turn counts the times that the same call has been answered with no news. Each turn begins at the next
 	// gateway, so that none can hold an outcome back.
 	turn int

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -63,7 +62,8 @@ func (k *JobChecker) Check(page []Evidence) ([]Outcome, error) {
 		return nil, ErrOtherLines
 	}
 	outcomes, errs := make([]Outcome, len(page)), make([]error, len(page))
-	parallel.For(len(page), func(i int) { outcomes[i], errs[i] = k.verify(k.next+i, &page[i]) })
+	defer k.client.backlog.collect(len(page))()
+	k.client.cores.each(len(page), func(i int) { outcomes[i], errs[i] = k.verify(k.next+i, &page[i]) })
 	if err := k.refuse(errs); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@
 //
 //   - A gateway that has failed is asked last, until a submission shows that it works again. Each time that a wait
 //     ends in "pending", the next goes to another gateway.
+//   - So is one that says that it is short of processor time. A live call that is overdue is made at a second gateway too,
+//     and a gateway that loses that race by far has failed.
 //   - A refusal, a failure or an answer that does not verify stands only once the other gateways have been asked. A 401,
 //     an answer that does not verify, and a refusal of an accepted request also wait for those that are down.
 //   - A proxy's own page counts as a failed gateway. If it is a 429, or the proxy passes other calls on, it counts as
@@ -21,10 +23,16 @@
 //   - No call times out while the link is busy with its gateway's answers. One that is unfinished after five minutes
 //     is made again at the next gateway, and is given twice as long.
 //
+// # Live work
+//
+// Live requests wait behind no standard request or job of the same client: they have windows and connections of their own, and a
+// quarter of the cores. A client that is seconds behind with verifying its results sends only live requests.
+//
 // Of the project it imports only receipt, logproof, api and a few small tools: none of any node's code.
 package client
 
 import (
+	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -32,9 +40,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/sliceproof/sliceproof/internal/base/cache"
+	"github.com/sliceproof/sliceproof/internal/base/turns"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -118,13 +125,17 @@ type shared struct {
 	pinned      Pins
 	onBusy      func(*Error) error
 	onAccepted  func(Submission)
-	uploading   *semaphore.Weighted // counts the bytes that Submit is sending
+	uploading   *turns.Tokens // counts the bytes that Submit is sending
 	saltKey     func() (*SaltKey, error)
 	sharedPolls sharedPolls
+	inLinePolls inLinePolls
+	reader      string // see api.Wanted.Reader
+	backlog     backlog
+	cores       *cores
 	log         *logView // nil without a key
 
 	cards    *cache.Cache[receipt.Digest, *version]
-	proofs   *cache.Cache[receipt.Digest, *receipt.Shared]
+	seals    *seals
 	verifier receipt.Verifier
 }
 
@@ -147,14 +158,17 @@ func New(config Config) (*Client, error) {
 		sooner:      config.Sooner,
 		gateways:    gateways,
 		sharedPolls: sharedPolls{open: map[string]*sharedPoll{}},
+		inLinePolls: inLinePolls{tenants: map[string]*tenantPolls{}},
+		reader:      rand.Text(),
+		cores:       newCores(),
 		pinned:      pinned,
 		onBusy:      config.OnBusy,
 		onAccepted:  config.OnAccepted,
-		uploading:   semaphore.NewWeighted(maxUploading),
+		uploading:   turns.NewTokens(maxUploading-keptUploading, keptUploading),
 		log:         log,
 		saltKey:     sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
 		cards:       cache.New[receipt.Digest, *version](16<<20, 0),
-		proofs:      cache.New[receipt.Digest, *receipt.Shared](32<<20, 0),
+		seals:       newSeals(),
 	}}, nil
 }
 

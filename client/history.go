@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
@@ -26,13 +27,16 @@ type logView struct {
 	key *logproof.Key // the present one alone
 	// fetching bounds the calls for inclusion files, since a batch ends thousands of waits at once.
 	fetching chan struct{}
+	// segments has the latest segments' inclusion files, by the text that a segment's files have in common.
+	segments *cache.Cache[string, *logproof.Proved]
 	// loss is the last notice of one that has been shown to be in the log.
 	loss atomic.Pointer[logproof.Proved]
 
 	mu     sync.Mutex
 	latest logproof.Checkpoint
 	signed []byte                       // nil until there is a latest
-	known  map[logproof.Checkpoint]bool // some of those accepted
+	known  map[logproof.Checkpoint]bool // some prefixes of the latest
+	edge   edge                         // of one of those, which is seldom less than the latest
 	// waiting counts the callers that wait for each checkpoint, and comparing has the checkpoints whose proofs are being fetched.
 	waiting   map[logproof.Checkpoint]int
 	comparing map[logproof.Checkpoint]bool
@@ -50,7 +54,7 @@ func newLogView(config Config) (*logView, error) {
 		return nil, err
 	}
 	v := &logView{
-		key: key.Present(), fetching: make(chan struct{}, 64), changed: make(chan struct{}),
+		key: key.Present(), fetching: make(chan struct{}, 64), changed: make(chan struct{}), segments: cache.New[string, *logproof.Proved](1<<20, 0),
 		known: map[logproof.Checkpoint]bool{}, waiting: map[logproof.Checkpoint]int{}, comparing: map[logproof.Checkpoint]bool{},
 	}
 	v.signed = bytes.Clone(config.Checkpoint)
@@ -72,9 +76,9 @@ func (c *Client) Checkpoint() []byte {
 }
 
 // accept returns nil only once a checkpoint is proved consistent with the client's latest. A missing proof counts
-// as a failed one, since a cheating operator would simply withhold it.
-func (c *Client) accept(ctx context.Context, proved *logproof.Proved) error {
-	v, checkpoint, signed := c.log, proved.Logged().Checkpoint, proved.Checkpoint()
+// as a failed one, since a cheating operator would simply withhold it. If hint shows it, no call is needed.
+func (c *Client) accept(ctx context.Context, proved *logproof.Proved, hint growth) error {
+	v, checkpoint := c.log, proved.Logged().Checkpoint
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.known[checkpoint] {
@@ -82,33 +86,71 @@ func (c *Client) accept(ctx context.Context, proved *logproof.Proved) error {
 	}
 	v.waiting[checkpoint]++
 	defer v.leave(checkpoint)
-	for !v.known[checkpoint] && !v.mayCompare(checkpoint) {
-		if err := v.awaitChange(ctx); err != nil {
+	for !v.known[checkpoint] {
+		var err error
+		consistent := v.signed == nil || hint.links(v.latest, checkpoint)
+		switch {
+		case consistent:
+		case v.mayCompare(checkpoint):
+			consistent, err = c.compare(ctx, proved)
+		default:
+			err = v.awaitChange(ctx)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	if v.known[checkpoint] {
-		return nil
-	}
-	if latest, latestSigned := v.latest, v.signed; latestSigned != nil {
-		v.comparing[checkpoint] = true
-		v.mu.Unlock()
-		err := c.checkConsistent(ctx, latest, checkpoint)
-		v.mu.Lock()
-		delete(v.comparing, checkpoint)
-		if v.wake(); err != nil {
-			return fmt.Errorf("%w\nThe client's checkpoint:\n%s\nThe network's:\n%s", err, latestSigned, signed)
+		if consistent {
+			v.add(proved, hint)
 		}
 	}
-	if v.wouldAdvance(checkpoint) {
-		v.latest, v.signed = checkpoint, signed
+	return nil
+}
+
+// compare asks the network to prove a checkpoint consistent with the latest, and releases the lock meanwhile. A growth may advance the
+// latest in that time. Two checkpoints that extend the same one may still fork, so a larger checkpoint must then be compared again.
+func (c *Client) compare(ctx context.Context, proved *logproof.Proved) (consistent bool, _ error) {
+	v, checkpoint := c.log, proved.Logged().Checkpoint
+	latest, latestSigned := v.latest, v.signed
+	v.comparing[checkpoint] = true
+	v.mu.Unlock()
+	err := c.checkConsistent(ctx, latest, checkpoint)
+	v.mu.Lock()
+	delete(v.comparing, checkpoint)
+	if v.wake(); err != nil {
+		return false, fmt.Errorf("%w\nThe client's checkpoint:\n%s\nThe network's:\n%s", err, latestSigned, proved.Checkpoint())
 	}
-	const remembered = 1024
-	if len(v.known) == remembered {
+	return checkpoint.Size <= latest.Size || v.latest == latest, nil
+}
+
+// add takes a checkpoint that is consistent with the latest.
+func (v *logView) add(proved *logproof.Proved, hint growth) {
+	checkpoint := proved.Logged().Checkpoint
+	if v.wouldAdvance(checkpoint) {
+		v.latest, v.signed = checkpoint, proved.Checkpoint()
+	}
+	if checkpoint.Size > v.edge.size {
+		if e, ok := edgeOf(proved); ok {
+			v.edge = e
+		}
+	}
+	const remembered = 4096
+	if len(v.known) >= remembered {
 		clear(v.known)
 	}
-	v.known[checkpoint] = true
-	return nil
+	for _, prefix := range hint.upTo(checkpoint) {
+		v.known[prefix] = true
+	}
+	v.wake()
+}
+
+// edgeNow returns the largest tree to which the client can append. v may be nil.
+func (v *logView) edgeNow() edge {
+	if v == nil {
+		return edge{}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.edge
 }
 
 func (v *logView) wouldAdvance(checkpoint logproof.Checkpoint) bool {
@@ -120,7 +162,7 @@ func (v *logView) wouldAdvance(checkpoint logproof.Checkpoint) bool {
 // Suppose that the log grows by 20 segments a second, and that a proof takes 70 ms to fetch. A client that compared the checkpoints
 // in turn would fall ever further behind. Two checkpoints that each extend the latest may still fork, so:
 //
-//  1. Only one checkpoint that is larger than the latest is compared at a time, and so the latest does not change meanwhile.
+//  1. Only one checkpoint that is larger than the latest is compared at a time, since all but one would have to be compared again.
 //  2. That is the largest that waits. The others are then no larger than the latest.
 //  3. Those are compared side by side, since a prefix of the latest is a prefix of every later one.
 func (v *logView) mayCompare(checkpoint logproof.Checkpoint) bool {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -81,7 +81,7 @@ func (c *Client) SubmitJob(ctx context.Context, job Job) (s *JobSubmission, err 
 			return s, nil
 		}
 	}
-	body, err := job.body()
+	body, err := c.encodeJob(job)
 	if err != nil {
 		return nil, err
 	}
@@ -94,10 +94,13 @@ func (c *Client) SubmitJob(ctx context.Context, job Job) (s *JobSubmission, err 
 
 // TrySubmitJob is SubmitJob, but returns ErrBusy or ErrTryLater rather than wait for room.
 func (c *Client) TrySubmitJob(ctx context.Context, job Job) (_ *JobSubmission, err error) {
+	if c.backlog.holdsBack(ctx) {
+		return nil, errBehind
+	}
 	if job, err = c.completeJob(job); err != nil {
 		return nil, err
 	}
-	body, err := job.body()
+	body, err := c.encodeJob(job)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +119,7 @@ func (c *Client) completeJob(job Job) (Job, error) {
 	}
 	given := job.Requests
 	job.Requests = make([]*receipt.Request, len(given))
-	return job, eachLine(len(given), func(i int) error {
+	return job, c.eachLine(len(given), func(i int) error {
 		r := *given[i]
 		if r.Model = cmp.Or(r.Model, job.Model); r.Model != job.Model || r.ServiceClass != "" && r.ServiceClass != cmp.Or(job.ServiceClass, "standard") {
 			return errors.New("it names another model or class of service than the job's")
@@ -130,9 +133,9 @@ func (c *Client) completeJob(job Job) (Job, error) {
 }
 
 // eachLine calls do on all cores, and returns the error of the first line that has one.
-func eachLine(lines int, do func(i int) error) error {
+func (c *Client) eachLine(lines int, do func(i int) error) error {
 	errs := make([]error, lines)
-	parallel.For(lines, func(i int) {
+	c.cores.each(lines, func(i int) {
 		if err := do(i); err != nil {
 			errs[i] = fmt.Errorf("line %d: %w", i+1, err)
 		}
@@ -140,9 +143,9 @@ func eachLine(lines int, do func(i int) error) error {
 	return cmp.Or(errs...)
 }
 
-func (j Job) body() ([]byte, error) {
+func (c *Client) encodeJob(j Job) ([]byte, error) {
 	lines := make([][]byte, len(j.Requests)+1)
-	err := eachLine(len(j.Requests), func(i int) (err error) {
+	err := c.eachLine(len(j.Requests), func(i int) (err error) {
 		lines[i], err = encode(*j.Requests[i])
 		return err
 	})
@@ -161,7 +164,7 @@ func (c *Client) putJob(ctx context.Context, job Job, body []byte) (s *JobSubmis
 	if !job.Deadline.IsZero() {
 		query.Set("deadline", job.Deadline.UTC().Format(time.RFC3339))
 	}
-	err := c.send(ctx, call{path: jobPath(job.ID) + "?" + query.Encode(), contentType: "application/jsonl", body: body, more: job.More, upload: true, extraTime: recordTime, check: func(a *answer) (err error) {
+	err := c.send(ctx, call{path: jobPath(job.ID) + "?" + query.Encode(), contentType: "application/jsonl", body: body, more: job.More, class: cmp.Or(job.ServiceClass, service.Standard.String()), upload: true, extraTime: recordTime, check: func(a *answer) (err error) {
 		s, err = c.checking().confirmJob(ctx, job, a)
 		return err
 	}})
@@ -184,7 +187,7 @@ func (c *Client) confirmJob(ctx context.Context, job Job, a *answer) (*JobSubmis
 	if err != nil {
 		return nil, denied(err)
 	}
-	return s.tie(job, v.card)
+	return c.tie(s, job, v.card)
 }
 
 // MatchJob is SubmitJob for a job whose submission has been kept, and makes no call. The card is that of its version.
@@ -194,20 +197,20 @@ func (c *Client) MatchJob(job Job, kept JobSubmission, card *receipt.Card) (*Job
 	if err != nil {
 		return nil, err
 	}
-	if s, err := kept.tie(job, card); err == nil && s.ID == job.ID && s.ModelName == job.Model && s.Model == card.Commitment() {
+	if s, err := c.tie(&kept, job, card); err == nil && s.ID == job.ID && s.ModelName == job.Model && s.Model == card.Commitment() {
 		return s, nil
 	}
 	return nil, ErrConflict
 }
 
 // tie gives a submission its lines, if its digest is of them.
-func (s *JobSubmission) tie(job Job, card *receipt.Card) (*JobSubmission, error) {
+func (c *Client) tie(s *JobSubmission, job Job, card *receipt.Card) (*JobSubmission, error) {
 	claims := make([]receipt.Claim, len(job.Requests))
-	if eachLine(len(claims), func(i int) (err error) { claims[i], err = card.Quantize(job.Requests[i]); return err }) != nil {
+	if c.eachLine(len(claims), func(i int) (err error) { claims[i], err = card.Quantize(job.Requests[i]); return err }) != nil {
 		return nil, errOtherInputs
 	}
 	s.lines, s.Saturated = make([]sentLine, len(claims)), map[string]receipt.Saturations{}
-	parallel.Ranges(len(claims), 256, func(lo, hi int) {
+	c.cores.ranges(len(claims), 256, func(lo, hi int) {
 		for i, commitment := range receipt.Commitments(claims[lo:hi]) {
 			s.lines[lo+i] = sentLine{receipt.LineID(job.ID, job.Requests[lo+i].ID), commitment, claims[lo+i].Fingerprint()}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/sliceproof/sliceproof/internal/base/cache"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -21,10 +22,12 @@ type failedLoad struct {
 
 // load returns a card or a proof. Callers that miss together share one download, but only those of its failures that
 // would be their own too. Another's token may have been revoked, and a gateway may have named the wrong proof for another's ID.
+//
+// Downloads are bounded by their bytes, as all answers are. A bound on their number would also bound the seals a second.
 func load[V any](ctx context.Context, values *cache.Cache[receipt.Digest, V], hash receipt.Digest, by asker, fetch func(context.Context) (V, int, error)) (V, error) {
 	for {
-		value, err := values.Get(ctx, hash, func(ctx context.Context) (V, int, error) {
-			value, size, err := fetch(ctx)
+		value, err := values.GetAtOnce(ctx, hash, func(loading context.Context) (V, int, error) {
+			value, size, err := fetch(service.WithLane(loading, service.LaneOf(ctx)))
 			if err != nil {
 				err = failedLoad{err, by}
 			}

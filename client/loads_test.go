@@ -17,7 +17,7 @@ func TestOneCallersRefusalDoesNotFailAnotherWhoSharesItsDownload(t *testing.T) {
 	card := func(c *Client) error { _, err := c.Card(context.Background(), hash); return err }
 	proof := func(id string) func(*Client) error {
 		return func(c *Client) error {
-			_, err := c.verify(context.Background(), Submission{ID: id, version: &version{card: new(receipt.Card), start: receipt.Share(nil)}}, nil, hash, nil)
+			_, err := c.verify(context.Background(), Submission{ID: id, version: &version{card: new(receipt.Card), start: receipt.Share(nil)}}, nil, hash, news{})
 			return err
 		}
 	}

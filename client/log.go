@@ -52,14 +52,16 @@ func (c *Client) include(ctx context.Context, id string, verify func(*logproof.P
 	if _, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion", about: id, owed: true, decided: true, check: check}); err != nil {
 		return nil, err
 	}
-	return proved, c.accept(ctx, proved)
+	return proved, c.accept(ctx, proved, growth{})
 }
 
 // includeResult checks that the log holds a receipt. It makes no call for the inclusion file if the one that came with the receipt will do.
-func (c *Client) includeResult(ctx context.Context, s Submission, own []byte, seal receipt.Digest, given *logproof.Proved) (*logproof.Proved, error) {
+func (c *Client) includeResult(ctx context.Context, s Submission, own []byte, seal receipt.Digest, n news) (*logproof.Proved, error) {
 	verify := func(p *logproof.Proved) error { return p.Result(s.Model, own, seal, &s.Fingerprint) }
-	if given != nil && verify(given) == nil {
-		return given, c.accept(ctx, given)
+	if n.segment != nil {
+		if given, err := n.segment.Sibling(n.decision.Leaf); err == nil && verify(given) == nil {
+			return given, c.accept(ctx, given, n.growth)
+		}
 	}
 	return c.include(ctx, s.ID, verify)
 }

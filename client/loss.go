@@ -39,7 +39,7 @@ func (c *Client) weighLoss(ctx context.Context, accepted time.Time, err error) e
 	if _, refused := errors.AsType[*Error](unshown); refused && !errors.Is(unshown, errToken) && !errors.Is(unshown, ErrUnreachable) {
 		return errUnloggedLoss
 	} else if unshown == nil {
-		unshown = c.accept(ctx, notice)
+		unshown = c.accept(ctx, notice, growth{})
 	}
 	if unshown != nil {
 		return unshown

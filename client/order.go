@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"time"
 )
@@ -19,39 +20,58 @@ func (gs *gateways) probe(c call) (_ *gateway, at int64) {
 	return nil, 0
 }
 
-// order spreads calls over the gateways. It puts first the one that is probed, if any. The healthy gateways come next, and the near
-// ones before the far, since a result takes three calls in a row. Then come those that hold their whole share of maxUploading, so that a
-// gateway which stops answering can't take up the others' shares. Then come those that have just refused, since a refusal may be slow.
-// Those that have failed come last, however long ago that was, since each call at a gateway
-// that is cut off may take seconds. A probe brings them back, or a call that the others did not answer.
-func (gs *gateways) order(c call, probed *gateway) []*gateway {
-	var first, healthy, far, crowded, full, down []*gateway
-	for _, g := range gs.all {
-		switch {
-		case g == probed:
-			first = append(first, g)
-		case g.failedAt.Load() != 0:
-			down = append(down, g)
-		case c.submission && recent(g.busyAt.Load()):
-			full = append(full, g)
-		case c.submission && g.uploading.Load() >= maxUploading/int64(len(gs.all)):
-			crowded = append(crowded, g)
-		case g.far.Load():
-			far = append(far, g)
-		default:
-			healthy = append(healthy, g)
+// The reasons to ask a gateway later, from the least. Each outweighs all lesser ones together.
+const (
+	isFar = 1 << iota
+	isStarved
+	// isCrowded is for a submission that would wait for its tenant's window. It is also for a gateway that holds its whole share of
+	// maxUploading, so that one which stops answering can't take up the others' shares.
+	isCrowded
+	// hasRefused is for a submission, since a refusal may be slow.
+	hasRefused
+	// hasFailed holds however long ago that was, since each call at a gateway that is cut off may take seconds. A probe brings the
+	// gateway back, or a call that the others did not answer.
+	hasFailed
+)
+
+// drawbacks sums the reasons to ask g later than other gateways.
+func (gs *gateways) drawbacks(g *gateway, c call) (sum int) {
+	add := func(reason int, holds bool) {
+		if holds {
+			sum += reason
 		}
 	}
+	add(isFar, g.far.Load())
+	add(isStarved, g.starved.Load())
+	add(hasFailed, g.failedAt.Load() != 0)
+	if c.submission {
+		add(isCrowded, g.uploading.Load() >= maxUploading/int64(len(gs.all)) || g.submitting.full(sender{c.token, c.lane}))
+		add(hasRefused, recent(g.busyAt[c.lane].Load()))
+	}
+	return sum
+}
+
+// order puts first the gateway that is probed, if any, and then those with the least drawbacks. It spreads calls over equal gateways.
+func (gs *gateways) order(c call, probed *gateway) []*gateway {
 	rotate := func(s []*gateway, by uint64) []*gateway {
-		start := by % uint64(max(len(s), 1))
+		start := by % uint64(len(s))
 		return slices.Concat(s[start:], s[:start])
 	}
 	if c.first > 0 {
 		return rotate(gs.all, uint64(c.first+c.turn))
 	}
-	hash := maphash.String(gs.seed, cmp.Or(c.about, c.path))
-	for _, group := range [][]*gateway{healthy, far, crowded, full, down} {
-		first = append(first, rotate(group, hash)...)
+	equals := map[int][]*gateway{}
+	for _, g := range gs.all {
+		rank := -1
+		if g != probed {
+			rank = gs.drawbacks(g, c)
+		}
+		equals[rank] = append(equals[rank], g)
 	}
-	return rotate(first, uint64(c.turn))
+	var ordered []*gateway
+	hash := maphash.String(gs.seed, cmp.Or(c.about, c.path))
+	for _, rank := range slices.Sorted(maps.Keys(equals)) {
+		ordered = append(ordered, rotate(equals[rank], hash)...)
+	}
+	return rotate(ordered, uint64(c.turn))
 }

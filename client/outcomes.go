@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
@@ -221,7 +220,7 @@ type line struct {
 // decode gives each line what it shares with earlier ones. Of all that, it verifies only the inclusion files.
 func (f *follower) decode(ctx context.Context, texts [][]byte, shared *sharedEvidence) ([]Evidence, error) {
 	lines, page, errs := make([]line, len(texts)), make([]Evidence, len(texts)), make([]error, len(texts))
-	parallel.For(len(lines), func(i int) {
+	f.cores.each(len(lines), func(i int) {
 		if errs[i] = json.Unmarshal(texts[i], &lines[i]); errs[i] == nil {
 			page[i].Parts.Own, errs[i] = f.version.own(lines[i].Receipt)
 		}
@@ -239,7 +238,7 @@ func (f *follower) decode(ctx context.Context, texts [][]byte, shared *sharedEvi
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 			}
-			if err := f.accept(ctx, proved); err != nil {
+			if err := f.accept(ctx, proved, growth{}); err != nil {
 				return nil, err
 			}
 			shared.entries[l.Segment] = proved

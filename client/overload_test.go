@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/test/knownbug"
+	"github.com/sliceproof/sliceproof/internal/api"
 )
 
 // stuck returns a gateway that answers no submission until release is called.
@@ -130,7 +130,6 @@ func TestAnOverloadIsNotMultipliedByTheGateways(t *testing.T) {
 }
 
 func TestALiveRequestPassesItsTenantsStandardOnes(t *testing.T) {
-	knownbug.Expect(t, "LIM3")
 	standard, live := *proved().requests[0], *proved().requests[1]
 	standard.ServiceClass, live.ServiceClass = "standard", "live"
 	ctx, release := context.WithCancel(t.Context())
@@ -149,5 +148,48 @@ func TestALiveRequestPassesItsTenantsStandardOnes(t *testing.T) {
 	}
 	if _, err := c.TrySubmit(ctx, &live); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOneTenantsFloodRefusesNoOtherTenant(t *testing.T) {
+	ctx, release := context.WithCancel(t.Context())
+	defer release()
+	held := make(chan bool, 2*client.MaxSubmitting)
+	c := connect((&gateway{before: func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Authorization") == "Bearer flood" {
+			held <- true
+			<-ctx.Done()
+		}
+		return false
+	}}).start(t))
+	for range client.MaxSubmitting {
+		go func() { c.As("alice", "flood").TrySubmit(ctx, proved().requests[0]); held <- false }()
+		<-held
+	}
+	for i := range 100 {
+		if _, err := c.As("alice", fmt.Sprint("token-", i)).TrySubmit(ctx, proved().requests[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestEachClassSaysItsNameAndLiveRequestsHaveTheirOwnConnection(t *testing.T) {
+	var addresses sync.Map // by class
+	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		addresses.Store(r.Header.Get(api.HeaderClass), r.RemoteAddr)
+		return answering(http.StatusConflict)(w, r)
+	}}).start(t))
+	standard := *proved().requests[0]
+	standard.ServiceClass = "standard"
+	c.TrySubmit(t.Context(), &standard)
+	c.TrySubmit(t.Context(), proved().requests[1])
+	c.TrySubmitJob(t.Context(), client.Job{ID: "night", Model: "fraud", ServiceClass: "bulk", Requests: proved().requests})
+	distinct := map[any]bool{}
+	for _, class := range []string{"live", "standard", "bulk"} {
+		if address, said := addresses.Load(class); !said || distinct[address] {
+			t.Errorf("%s came from %v", class, address)
+		} else {
+			distinct[address] = true
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -87,31 +88,39 @@ func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err erro
 // wait returns the request's verified result. It has not verified a failure.
 func (c *Client) wait(ctx context.Context, s Submission) (*Result, error) {
 	defer c.sharedPolls.count(-1)
-	if c.sharedPolls.count(1) > fewWaits && time.Since(s.said) < recentTime {
-		n := c.waitTogether(ctx, s)
-		if n.err != nil {
-			return nil, n.err
-		}
-		if d := n.decision; d != nil && (d.Proof != nil || d.Error != "") {
-			r, err := c.checking().decided(ctx, s, d, n.segment)
-			// That is one gateway's word, and another may have a better answer.
-			if adverse := errors.Is(err, ErrUnverified) || errors.Is(err, ErrFailed) || errors.Is(err, errUndecided); !adverse || len(c.gateways.all) == 1 {
-				return r, err
-			}
+	n := c.poll(ctx, s, c.sharedPolls.count(1) > fewWaits)
+	if n.err != nil {
+		return nil, n.err
+	}
+	if d := n.decision; d != nil && (d.Proof != nil || d.Error != "") {
+		r, err := c.checking().decided(service.WithLane(ctx, s.lane), s, n)
+		// That is one gateway's word, and another may have a better answer.
+		if adverse := errors.Is(err, ErrUnverified) || errors.Is(err, ErrFailed) || errors.Is(err, errUndecided); !adverse || len(c.gateways.all) == 1 {
+			return r, err
 		}
 	}
 	return c.waitAlone(ctx, s)
 }
 
-func (c *Client) decided(ctx context.Context, s Submission, d *api.Decision, segment *logproof.Proved) (*Result, error) {
-	if d.Proof == nil {
-		return nil, failure(s.ID, d.Error)
+// poll waits together with other requests, if that is worth while.
+func (c *Client) poll(ctx context.Context, s Submission, crowded bool) (n news) {
+	if s.lane == service.InLine && time.Since(s.said) < recentTime {
+		c.cores.keepForInLine()
+		if n = c.waitInLine(ctx, s); n.decision != nil || n.err != nil {
+			return n
+		}
 	}
-	var included *logproof.Proved
-	if segment != nil {
-		included, _ = segment.Sibling(d.Leaf) // or else it is asked for
+	if crowded && time.Since(s.said) < recentTime {
+		return c.waitTogether(ctx, s)
 	}
-	return c.verify(ctx, s, d.Receipt, *d.Proof, included)
+	return news{}
+}
+
+func (c *Client) decided(ctx context.Context, s Submission, n news) (*Result, error) {
+	if n.decision.Proof == nil {
+		return nil, failure(s.ID, n.decision.Error)
+	}
+	return c.verify(ctx, s, n.decision.Receipt, *n.decision.Proof, n)
 }
 
 func failure(id, reason string) error {
@@ -134,7 +143,7 @@ func (c *Client) waitAlone(ctx context.Context, s Submission) (r *Result, _ erro
 		}
 		head := a.body
 		a.body = nil // a batch brings thousands at once
-		r, err = c.checking().verify(ctx, s, head, proof, nil)
+		r, err = c.checking().verify(ctx, s, head, proof, news{})
 		return err
 	}
 	for ; ; poll.turn++ {
@@ -176,8 +185,8 @@ func (c *Client) weighFailure(ctx context.Context, s Submission, failure error, 
 }
 
 // verify completes a receipt with its seal, and checks it. Meanwhile it finds the receipt in the log, which can take as
-// long. It returns no refusal but that of the token.
-func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest, included *logproof.Proved) (*Result, error) {
+// long. It returns no refusal but that of the token. n is empty unless a poll has brought the receipt.
+func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest, n news) (*Result, error) {
 	span := trace.SpanFromContext(ctx)
 	span.AddEvent("answered")
 	own, err := s.version.own(head)
@@ -186,12 +195,17 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 	}
 	looking, stop := context.WithCancel(ctx)
 	defer stop()
+	defer c.backlog.collect(1)()
+	var included *logproof.Proved
 	var logged errgroup.Group
 	if c.log != nil {
 		logged.Go(func() (err error) {
-			included, err = c.includeResult(looking, s, own, hash, included)
+			included, err = c.includeResult(looking, s, own, hash, n)
 			return expiredOrDenied(s.Time, err)
 		})
+	}
+	if n.decision != nil && n.decision.SealSent {
+		c.seals.await(ctx, hash)
 	}
 	seal, err := c.seal(ctx, s.ID, hash)
 	if err != nil {
@@ -208,22 +222,6 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 	}
 	r.include(included)
 	return r, nil
-}
-
-// seal fetches a request's seal, once for all that share it.
-func (c *Client) seal(ctx context.Context, id string, hash receipt.Digest) (*receipt.Shared, error) {
-	return load(ctx, c.proofs, hash, asker{c.token, id, c.nested}, func(ctx context.Context) (seal *receipt.Shared, _ int, _ error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/proof", about: id, owed: true, decided: true, few: true, check: func(a *answer) error {
-			if seal = receipt.Share(a.body); seal.Sum() != hash {
-				return fmt.Errorf("%w: the gateway sent another proof than was named", ErrUnverified)
-			}
-			return nil
-		}})
-		if err != nil {
-			return nil, 0, err
-		}
-		return seal, len(a.body), nil
-	})
 }
 
 func (c *Client) verifyParts(parts receipt.Parts, expect receipt.Expect, saturated receipt.Saturations) (*Result, error) {

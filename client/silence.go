@@ -3,7 +3,7 @@ package client
 // A gateway that is frozen or cut off holds its calls without an answer, and the connection's pings take six seconds to tell.
 // So while calls are open, the client probes every gateway. If one gateway falls silent while another answers, the client ends the
 // calls at the silent gateway, and those calls go on to the others. A gateway that has lost its lease fails the probe too.
-// The probes also show which gateways are in other regions.
+// The probes also show which gateways are in other regions, and which are short of processor time.
 
 import (
 	"context"
@@ -15,8 +15,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/base/pulse"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 var errSilent = errors.New("the gateway has fallen silent or lost its stores, though another gateway answers")
@@ -41,7 +43,8 @@ func probePulse(ctx context.Context, g *gateway) error {
 	if err != nil {
 		return err
 	}
-	response, err := g.others.Do(request)
+	asked := time.Now()
+	response, err := g.others[service.InLine].Do(request)
 	if err != nil {
 		return err
 	}
@@ -49,6 +52,10 @@ func probePulse(ctx context.Context, g *gateway) error {
 	io.CopyN(io.Discard, response.Body, shortAnswer) // so that the connection can be used again
 	if response.StatusCode >= http.StatusInternalServerError {
 		return errSilent
+	}
+	starved := response.Header.Get(api.HeaderStarved) == "true"
+	if g.starved.Store(starved); !starved && time.Since(asked) < overdueTime {
+		g.promptAt.Store(time.Now().UnixNano())
 	}
 	return nil
 }

@@ -19,13 +19,15 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // maxUploading bounds the bytes of the bodies that Submit sends at once, unless there is only one. They share the
 // uplink, so below about a megabit a second they can all time out together. Each is then sent again alone.
-const maxUploading = 2 << 20
+// Of that, keptUploading is for live requests.
+const maxUploading, keptUploading = 2 << 20, 512 << 10
 
 // uploadWeight is how much of maxUploading a body takes. The least weight bounds the number of submissions too.
 func uploadWeight(body []byte) int64 {
@@ -61,6 +63,8 @@ type Submission struct {
 	// The outcome comes later than the position after in the log of outcomes. A gateway said so at the time said.
 	after uint64
 	said  time.Time
+	// lane is the one to which the gateway said that the request was admitted.
+	lane service.Lane
 
 	version *version
 	// outcome is what Wait returns, if the submission itself has had to verify that.
@@ -78,21 +82,23 @@ func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error)
 
 // Submit returns once r is durably accepted, now or by an earlier call. With a LogKey, the operator has then signed
 // an acceptance, or the log is shown to hold r's outcome. While the network is busy it backs off and tries again,
-// until ctx ends or Config.OnBusy says to stop.
+// until ctx ends or Config.OnBusy says to stop. A standard request also waits while the client is seconds behind with verifying results.
 func (c *Client) Submit(ctx context.Context, r *receipt.Request) (s Submission, _ error) {
 	r, body, err := c.encode(r)
 	if err != nil {
 		return Submission{}, err
 	}
-	weight, sending := uploadWeight(body), call{body: body, sharing: true}
+	ctx = inLaneOf(ctx, r)
+	sending := call{body: body, sharing: true, uploadWeight: uploadWeight(body)}
 	err = c.untilRoom(ctx, func() (err error) {
 		// Callers queue here, so that a bulk upload is not made busy by its own submissions.
-		if err := c.uploading.Acquire(ctx, weight); err != nil {
-			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		release, err := c.uploading.Take(ctx, int(sending.uploadWeight))
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 		}
 		s, err = c.put(ctx, r, sending)
-		if c.uploading.Release(weight); err == errSlow {
-			weight, sending = maxUploading, call{body: body, extraTime: answerTime * time.Duration(min(len(body), unseenBytes)/progressBytes)}
+		if release(); err == errSlow {
+			sending = call{body: body, uploadWeight: maxUploading, extraTime: answerTime * time.Duration(min(len(body), unseenBytes)/progressBytes)}
 		}
 		return err
 	})
@@ -103,6 +109,9 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (s Submission, 
 func (c *Client) untilRoom(ctx context.Context, submit func() error) error {
 	inDoubt := false
 	for delay := time.Second; ; delay = min(2*delay, maxPause) {
+		if err := c.backlog.await(ctx); err != nil {
+			return err
+		}
 		err := submit()
 		if err == errSlow {
 			inDoubt = true
@@ -127,19 +136,34 @@ func (c *Client) untilRoom(ctx context.Context, submit func() error) error {
 }
 
 // TrySubmit is Submit, but returns ErrBusy or ErrTryLater rather than wait for room. It returns the
-// second, without sending r, if the gateways are a second behind with this client's earlier submissions.
+// second, without sending r, if the gateways are a second behind with this client's earlier submissions,
+// or if r is standard and the client is seconds behind with verifying results.
 func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission, error) {
 	r, body, err := c.encode(r)
 	if err != nil {
 		return Submission{}, err
 	}
+	if ctx = inLaneOf(ctx, r); c.backlog.holdsBack(ctx) {
+		return Submission{}, errBehind
+	}
 	return c.put(ctx, r, call{body: body})
+}
+
+// inLaneOf takes every live request to be in line, since only admission can tell.
+func inLaneOf(ctx context.Context, r *receipt.Request) context.Context {
+	if r.ServiceClass != "" && r.ServiceClass != service.Live.String() {
+		return ctx
+	}
+	return service.WithLane(ctx, service.InLine)
 }
 
 func (c *Client) put(ctx context.Context, r *receipt.Request, sending call) (s Submission, _ error) {
 	sending.path, sending.check = "/v1/requests/"+r.ID, func(a *answer) (err error) {
 		s, err = c.checking().confirm(ctx, r, a)
 		return err
+	}
+	if service.LaneOf(ctx) == service.Ordinary {
+		sending.class = service.Standard.String()
 	}
 	if c.sooner {
 		sending.path += "?sooner=true"
@@ -210,6 +234,9 @@ func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Su
 	s.Saturated = claim.Saturated
 	if noAfter == nil && !s.Decided {
 		s.after, s.said = after, time.Now()
+	}
+	if a.header.Get(api.HeaderInLine) == "true" {
+		s.lane = service.InLine
 	}
 	if unsigned {
 		result, err := c.outcome(ctx, s)
@@ -382,7 +409,7 @@ func (c *Client) loadVersion(ctx context.Context, commitment receipt.Digest, que
 			}
 			return nil
 		}
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card" + query, owed: true, expected: expected, few: true, check: check})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card" + query, owed: true, expected: expected, check: check})
 		if err != nil {
 			return nil, 0, err
 		}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 // At this rate a frame takes over seven seconds, and nothing passes it, not even the answer to a ping.
@@ -89,7 +91,7 @@ func (q queue) Write(b []byte) (int, error) {
 func TestAnUploadMayKeepItsPingsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := reach(t, &remote{bitsPerSecond: 1_000_000_000, handler: func(_ http.ResponseWriter, r *http.Request) { discard(r.Body) }})
-		transport := c.gateways.all[0].others.Transport.(*http.Transport)
+		transport := c.gateways.all[0].others[service.Ordinary].Transport.(*http.Transport)
 		dial := transport.DialContext
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)

@@ -1,14 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
-	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -16,8 +12,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/base/process"
-	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -43,7 +37,7 @@ type sharedPolls struct {
 
 type sharedPoll struct {
 	began     time.Time
-	members   map[string]chan news // by ID
+	members   members
 	cancel    context.CancelFunc
 	fruitless bool
 
@@ -51,13 +45,6 @@ type sharedPoll struct {
 	after     uint64      // where in the log their outcomes may begin, or math.MaxUint64
 	interrupt func()      // ends that call, unless its answer has begun
 	gathering *time.Timer // calls interrupt
-}
-
-// news is what a shared poll tells one of its members. If it is empty, the member must ask alone.
-type news struct {
-	decision *api.Decision
-	segment  *logproof.Proved // some inclusion file of the decision's segment, if the answer had a sound one
-	err      error
 }
 
 // count adds to the number of waits in progress.
@@ -77,7 +64,7 @@ func (c *Client) waitTogether(ctx context.Context, s Submission) news {
 	case p == nil || len(p.members) == 0 || len(p.members) == api.MaxWanted || time.Since(p.began) > openTime || p.fruitless:
 		asking, cancel := context.WithCancel(context.Background())
 		gathering, gathered := context.WithCancel(asking)
-		p = &sharedPoll{began: time.Now(), members: map[string]chan news{}, cancel: cancel, after: s.after, interrupt: gathered}
+		p = &sharedPoll{began: time.Now(), members: members{}, cancel: cancel, after: s.after, interrupt: gathered}
 		ps.open[c.token] = p
 		context.AfterFunc(gathering, func() { c.lead(asking, p) })
 	case p.members[s.ID] != nil:
@@ -114,23 +101,25 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	defer ps.mu.Unlock()
 	var err error
 	after, until := p.after, time.Now().Add(pollTime)
-	for turn := 0; err == nil && len(p.members) > 0 && time.Now().Before(until); turn++ {
+	// A call that was cut short counts as fruitless, but says nothing against its gateway. So the next goes to the same one.
+	for turn, fruitless := 0, 0; err == nil && len(p.members) > 0 && time.Now().Before(until); fruitless++ {
 		asking, end := context.WithCancel(ctx)
 		wanted := api.Wanted{After: min(after, p.after), IDs: slices.Collect(maps.Keys(p.members))}
 		asking, p.interrupt = untilAnswered(asking, end)
-		p.after, p.gathering, p.fruitless = math.MaxUint64, nil, turn >= maxFruitless
+		p.after, p.gathering, p.fruitless = math.MaxUint64, nil, fruitless >= maxFruitless
 		ps.mu.Unlock()
 
-		var reply api.Decisions
+		var reply decisions
 		if reply, err = c.askTogether(asking, wanted, turn, until); err != nil && asking.Err() != nil {
-			reply, err = api.Decisions{}, nil
+			reply, err = decisions{}, nil
+		} else {
+			turn++
 		}
 		end()
-		segments := c.segmentsOf(reply.Outcomes)
 
 		ps.mu.Lock()
-		if after = max(wanted.After, reply.After); p.tell(reply, segments) {
-			turn, until = -1, time.Now().Add(pollTime)
+		if after = max(wanted.After, reply.After); p.members.tell(reply) {
+			turn, fruitless, until = 0, -1, time.Now().Add(pollTime)
 		}
 	}
 	// The members now ask alone, unless no gateway could be reached. In that case they get the error,
@@ -138,9 +127,7 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	if !errors.Is(err, ErrUnreachable) || !time.Now().Before(until) {
 		err = nil
 	}
-	for _, told := range p.members {
-		told <- news{err: err}
-	}
+	p.members.dismiss(err)
 	if ps.open[c.token] == p {
 		delete(ps.open, c.token)
 	}
@@ -161,62 +148,4 @@ func untilAnswered(ctx context.Context, end func()) (context.Context, func()) {
 			end()
 		}
 	}
-}
-
-// segmentsOf returns for each outcome the latest inclusion file up to that outcome, or nil if that file is not sound.
-func (c *Client) segmentsOf(outcomes []api.Decision) []*logproof.Proved {
-	segments := make([]*logproof.Proved, len(outcomes))
-	var latest *logproof.Proved
-	for i, d := range outcomes {
-		if c.log != nil && d.Inclusion != "" {
-			latest, _ = c.log.key.Open([]byte(d.Inclusion))
-		}
-		segments[i] = latest
-	}
-	return segments
-}
-
-// tell passes on an answer's news, and reports whether it had any.
-func (p *sharedPoll) tell(reply api.Decisions, segments []*logproof.Proved) bool {
-	before := len(p.members)
-	tell := func(id string, n news) {
-		if told := p.members[id]; told != nil {
-			told <- n
-			delete(p.members, id)
-		}
-	}
-	for i, d := range reply.Outcomes {
-		tell(d.ID, news{decision: &d, segment: segments[i]})
-	}
-	for _, id := range reply.Withheld {
-		tell(id, news{})
-	}
-	return len(p.members) < before
-}
-
-func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int, until time.Time) (reply api.Decisions, _ error) {
-	body, err := json.Marshal(wanted)
-	if err != nil {
-		return reply, err
-	}
-	hold := time.Until(until).Truncate(time.Second) + time.Second
-	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?card=omit&inclusion=%t&wait=%.0f", c.log != nil, hold.Seconds())
-	a, err := c.call(ctx, call{
-		method: http.MethodPost, path: path, unheld: "/v1/receipts?card=omit&wait=0", about: wanted.IDs[0], body: body, extraTime: hold,
-		turn: turn, until: until, optional: true, allSegments: true,
-	})
-	if err != nil {
-		return reply, err
-	}
-	// A list of empty outcomes would take twenty times its size to decode.
-	if bytes.Count(a.body, []byte(",")) > 16*len(wanted.IDs) {
-		return reply, errors.New("the gateway's answer has more outcomes than were wanted")
-	}
-	if err := a.decode(&reply); err != nil {
-		return reply, err
-	}
-	if !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {
-		process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) // as in waitAlone
-	}
-	return reply, nil
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -56,7 +57,7 @@ func (c thin) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// reach returns a client of the remotes, with one connection to each.
+// reach returns a client of the remotes, with one connection of each kind to each.
 func reach(t *testing.T, remotes ...*remote) *Client {
 	var config Config
 	for i := range remotes {
@@ -68,15 +69,19 @@ func reach(t *testing.T, remotes ...*remote) *Client {
 	}
 	for i, r := range remotes {
 		r.conns, r.closed = make(chan net.Conn), make(chan struct{})
-		transport := c.gateways.all[i].others.Transport.(*http.Transport)
-		transport.MaxConnsPerHost = 1
-		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-			near, far := net.Pipe()
-			select {
-			case r.conns <- far:
-				return near, nil
-			case <-r.closed: // net/http may still dial for a call that has ended
-				return nil, net.ErrClosed
+		g := c.gateways.all[i]
+		var transport *http.Transport
+		for _, via := range slices.Concat(g.submissions[:], g.others[:]) {
+			transport = via.Transport.(*http.Transport)
+			transport.MaxConnsPerHost = 1
+			transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+				near, far := net.Pipe()
+				select {
+				case r.conns <- far:
+					return near, nil
+				case <-r.closed: // net/http may still dial for a call that has ended
+					return nil, net.ErrClosed
+				}
 			}
 		}
 		server := &http.Server{Handler: r.handler, Protocols: transport.Protocols}
