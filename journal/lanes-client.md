@@ -1,0 +1,1 @@
+# Two lanes in the client
