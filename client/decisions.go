@@ -103,7 +103,10 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int, u
 		}
 		reply.segments[i] = segment
 	}
-	if !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {
+	// A gateway searches some hundreds of segments in one call, and answers at once if it has yet to reach the head.
+	const longSearch = 100
+	searching := reply.After >= wanted.After+longSearch
+	if !searching && !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {
 		process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) // as in waitAlone
 	}
 	return reply, nil
