@@ -4,12 +4,10 @@ package store
 // heard only of the new head would have to read that segment, and the caller would wait for the reading. So the stores announce
 // each new segment with the names of what it decides.
 
-import (
-	"context"
-)
+import "context"
 
 // MaxAnnounced bounds the Announcements of one News.
-const MaxAnnounced = 64
+const MaxAnnounced = 256
 
 // News is the log's head, and what the stores can say at once of the segments that led to it.
 type News struct {
@@ -26,9 +24,6 @@ type Announcement struct {
 	// Requests are the keys of all the lone requests that the segment decides, and Jobs those of all the jobs of which it decides a line.
 	Requests, Jobs []Key
 }
-
-// FirstAnnounced returns the first segment that the News of a head should announce, to a caller who knew the log up to after.
-func FirstAnnounced(after, head uint64) uint64 { return max(after, head-min(head, MaxAnnounced)) + 1 }
 
 type announcedKey struct{}
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -20,7 +21,8 @@ func (s *server) news(ctx context.Context, after uint64) (news store.News, err e
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceTime)
 	defer cancel()
-	for number := store.FirstAnnounced(after, news.Head); number <= news.Head && ctx.Err() == nil; number++ {
+	// The newest come first, since they are in memory, and the time may not do for all.
+	for number := news.Head; number > after && news.Head-number < store.MaxAnnounced && ctx.Err() == nil; number-- {
 		d, err := s.syncer.Announced(ctx, number)
 		if err != nil {
 			continue // whoever reads the segment meets that error
@@ -33,5 +35,6 @@ func (s *server) news(ctx context.Context, after uint64) (news store.News, err e
 			news.Announcements = append(news.Announcements, a)
 		}
 	}
+	slices.Reverse(news.Announcements)
 	return news, nil
 }
