@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -105,4 +107,36 @@ func TestAnAnswerHasTheLogsHashesSinceTheClientsCheckpoint(t *testing.T) {
 			t.Errorf("after size %d the hashes are %x, and not %x", size, d.LogHashes, want)
 		}
 	}
+}
+
+// Other tests' jobs wait too while this one has the cores, which is for some milliseconds.
+func TestAJobsAnswerWaitsForABulkCoreAndALoneResultDoesNot(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, putNight, jobFile(1)).is(202)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finishRequests(card, nil, h.lines("night", 1))
+	h.finish(card, nil, "a")
+	g.call(alice, "GET /v1/jobs/night/results", "").is(200, "night/l1")
+	var taken, freed sync.WaitGroup
+	free := make(chan struct{})
+	for range runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4 {
+		taken.Add(1)
+		freed.Go(func() { limit.OnBulkCore(func() { taken.Done(); <-free }) })
+	}
+	taken.Wait()
+	lines := make(chan reply, 1)
+	go func() { lines <- g.call(alice, "GET /v1/jobs/night/results", "") }()
+	for range 10 {
+		g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["a"]}`)
+	}
+	select {
+	case <-lines:
+		t.Error("the job's lines were encoded on another core")
+		close(free)
+	default:
+		close(free)
+		(<-lines).is(200, "night/l1")
+	}
+	freed.Wait()
 }

@@ -195,3 +195,37 @@ func TestTheAnnouncementsStayWithinTheirMemory(t *testing.T) {
 		t.Errorf("segments %v are kept, with %d subjects", as.numbers, as.subjects)
 	}
 }
+
+// A jobsLog has one open job, and counts the readings of its status.
+type jobsLog struct {
+	*announcingLog
+	reads atomic.Int64
+}
+
+func (l *jobsLog) Job(_ context.Context, key store.Key) (*store.JobStatus, error) {
+	l.reads.Add(1)
+	return &store.JobStatus{Job: store.Job{Key: key, Lines: 2}}, nil
+}
+
+func TestAJobIsReadAgainOnlyAfterASegmentWithItsLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &jobsLog{announcingLog: &announcingLog{news: make(chan store.News)}}
+		r := NewReader(Config{Open: inTheClear, Stores: l, StoredKeys: keysOf})
+		go r.Follow(t.Context())
+		job := &store.JobStatus{Job: store.Job{Key: store.Key{Tenant: "alice", ID: "night"}}}
+		r.AskHead(t.Context())
+		go r.AwaitLine(t.Context(), job, 1, time.Now().Add(time.Minute))
+		for i, c := range []struct {
+			job   string
+			reads int64
+		}{{"day", 1}, {"night", 2}, {"day", 2}} {
+			synctest.Wait()
+			news := l.commit(service.Ordinary, "a lone request")
+			news.Announcements[0].Jobs = keysOf("alice", []string{c.job})
+			l.news <- news
+			if synctest.Wait(); l.reads.Load() != c.reads || len(l.read) > 0 {
+				t.Errorf("after segment %d the job has been read %d times, and segments %v", i+1, l.reads.Load(), l.read)
+			}
+		}
+	})
+}

@@ -179,16 +179,16 @@ func (h *Handler) sendFromLog(c *call.Call, contentType string, quick bool, answ
 }
 
 // Follow keeps the log's hashes and its witnesses up to date until ctx ends. Otherwise the first caller in a
-// month to want a checkpoint would have to wait for a month's segments to be read.
+// month to want a checkpoint would have to wait for a month's segments to be read. It learns the hashes at once, since the first results need them.
 func (h *Handler) Follow(ctx context.Context) {
 	const period = 30 * time.Second
-	for process.Sleep(ctx, period) {
+	for first := true; first || process.Sleep(ctx, period); first = false {
 		step, cancel := context.WithTimeout(ctx, period)
 		head, err := h.Head(step)
 		if err == nil {
 			h.Log.Checkpoint(step, head) // if it runs out of time, the next step continues
 		}
-		if len(h.Witnesses()) > 0 {
+		if !first && len(h.Witnesses()) > 0 {
 			h.cosigned.Fresh(step) // whose failures the status shows
 		}
 		cancel()

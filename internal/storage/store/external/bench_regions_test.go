@@ -102,7 +102,13 @@ func finishAll(ctx context.Context, s *external.Store) {
 func followOutcomes(ctx context.Context, s *external.Store, decided func(store.Key)) {
 	for seen := uint64(0); ctx.Err() == nil; {
 		for news, _ := s.WaitHead(ctx, seen); seen < news.Head; seen++ {
-			segment, err := s.Segment(ctx, seen+1)
+			reading := ctx
+			for _, a := range news.Announcements {
+				if a.Heading.Number == seen+1 {
+					reading = store.Announced(ctx, a.Heading)
+				}
+			}
+			segment, err := s.Segment(reading, seen+1)
 			if err != nil {
 				return
 			}
