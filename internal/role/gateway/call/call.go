@@ -7,7 +7,6 @@ package call
 import (
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/caller"
@@ -39,9 +38,6 @@ type Call struct {
 
 	// Tab counts the bytes of the body and the answer. It may be nil.
 	Tab *spending.Tab
-
-	// TakeTurn, if not nil, waits for the tenant's turn at work that the bytes on the wire have not paid for.
-	TakeTurn func(cost time.Duration)
 }
 
 // New begins a call, which must be ended with Release. holder returns the holder of a request's token.

@@ -43,6 +43,9 @@ type Caller struct {
 	// NeedsNoLease is for the operator, who must be able to see why there is none.
 	NeedsNoLease bool
 
+	// TakeTurn, if not nil, waits for the tenant's turn at work that the bytes on the wire have not paid for.
+	TakeTurn func(cost time.Duration)
+
 	// The tenant is charged for the call until it ends, and for its body only until that has been dealt with.
 	Charge, BodyCharge quota.Charge
 

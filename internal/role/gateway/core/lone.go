@@ -83,7 +83,7 @@ func (co *Core) submit(c *caller.Caller, r *Request, id string, parse func([]byt
 		return err
 	})
 	if err == nil {
-		s.OwnSalts, s.Sooner = c.OwnSalts, c.Sooner
+		s.OwnSalts, s.Sooner, s.TakeTurn = c.OwnSalts, c.Sooner, c.TakeTurn
 		r.Status, r.Saturated, err = co.intake.Submit(c.Context(), s)
 		r.Salt, r.Lane = s.AddedSalt(r.Status), s.Lane
 	}

@@ -99,7 +99,7 @@ func (co *Core) divide(c *caller.Caller, rows *Rows, format Format) ([]*intake.S
 			t.ID = cmp.Or(t.ID, rand.Text())
 			rows.ID, rows.pins, kept = t.ID, t.Pins, t.KeptBytes
 			whole = intake.NewSubmission(c.Tenant, t.Request, &c.BodyCharge)
-			whole.Drawn, whole.OwnSalts = drawn, c.OwnSalts
+			whole.Drawn, whole.OwnSalts, whole.TakeTurn = drawn, c.OwnSalts, c.TakeTurn
 		}
 		return err
 	})

@@ -75,6 +75,8 @@ type Submission struct {
 	OwnSalts bool
 	// Sooner says that its sender needs a part of the target latency for itself.
 	Sooner bool
+	// TakeTurn, if not nil, waits for its tenant's turn at some work.
+	TakeTurn func(cost time.Duration)
 
 	header  store.Header // as it came, without the version and the input commitment
 	salting salting
@@ -332,9 +334,31 @@ func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Ver
 	if err != nil {
 		return store.Request{}, problem.Malformed(err)
 	}
+	if !s.payForCodes(len(claim.Codes)) {
+		return store.Request{}, errNoRoom
+	}
 	s.quantizedBy, s.saturated = version.Model, claim.Saturated
 	header.Model, header.InputCommitment, header.Fingerprint = version.Model, claim.Commitment(), claim.Fingerprint()
 	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Length: card.Shortened(len(claim.Codes)), Trace: tracing.Parent(ctx), Unless: s.rival}, nil
+}
+
+// payForCodes charges the tenant for the memory and the time of the codes that the request's values have not paid for. A request of
+// one position may ask to be padded to a megabyte. It reports whether there was room.
+func (s *Submission) payForCodes(codes int) bool {
+	const copies = 3 // as they are, encrypted, and encoded for a call
+	for _, t := range s.request.Inputs {
+		codes -= t.Len()
+	}
+	if codes <= 0 {
+		return true
+	}
+	if isRow := s.label != ""; !isRow && !s.charge.Resize(parsedSize(s.request)+copies*codes, quota.Submission) { // a row's call has paid
+		return false
+	}
+	if s.TakeTurn != nil {
+		s.TakeTurn(time.Duration(codes) * limit.CodeWork)
+	}
+	return true
 }
 
 // cardFor returns the card of a name's active version, or why a new submission that lists those commitments can't have it.

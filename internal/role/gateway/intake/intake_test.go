@@ -16,7 +16,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // oneCard is stores that have only a card.
@@ -83,7 +82,6 @@ func TestASlowDatabaseHasTheTimeToSayThatAnIDIsNew(t *testing.T) {
 }
 
 func TestARequestIsChargedForTheClassThatItAsksFor(t *testing.T) {
-	knownbug.Expect(t, "ACC5")
 	const width, budget = 448, 256 << 10
 	card, err := receipt.NewCard(receipt.Card{
 		Inputs:  []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, receipt.Varying, width}, Lengths: []int{16, 2048}, Scale: 1}},
@@ -98,5 +96,11 @@ func TestARequestIsChargedForTheClassThatItAsksFor(t *testing.T) {
 	s := NewSubmission("acme", request, new(quota.NewBudget(budget, 1).Charge("acme")))
 	if r, err := in.quantize(t.Context(), s, store.Version{Model: card.Commitment(), Since: 1}); err != errNoRoom {
 		t.Errorf("it holds %d bytes of codes in a budget of %d: %v", len(r.Codes), budget, err)
+	}
+	var work time.Duration
+	s = NewSubmission("acme", request, new(quota.NewBudget(64*budget, 1).Charge("acme")))
+	s.TakeTurn = func(cost time.Duration) { work += cost }
+	if _, err := in.quantize(t.Context(), s, store.Version{Model: card.Commitment(), Since: 1}); err != nil || work < 2047*width*limit.CodeWork {
+		t.Errorf("with room for its codes, it took a turn of %v: %v", work, err)
 	}
 }

@@ -64,7 +64,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 func (in *Intake) rowOf(ctx context.Context, s *Submission, i int) (*Submission, error) {
 	r := row(s.request, i, s.rows)
 	one := &Submission{
-		Check: s.Check, OwnSalts: s.OwnSalts, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge), label: fmt.Sprint("row ", i),
+		Check: s.Check, OwnSalts: s.OwnSalts, TakeTurn: s.TakeTurn, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge), label: fmt.Sprint("row ", i),
 	}
 	return one, in.salt(ctx, one)
 }

@@ -108,7 +108,8 @@ const (
 	ReadWork     = 10 * time.Microsecond
 	WriteWork    = 30 * time.Microsecond
 	FrameWork    = 3 * time.Microsecond
-	ByteWork     = 15 * time.Nanosecond // to receive and parse
+	ByteWork     = 15 * time.Nanosecond  // to receive and parse
+	CodeWork     = 100 * time.Nanosecond // to hash one for an input commitment
 	SentByteWork = 1 * time.Nanosecond
 )
 

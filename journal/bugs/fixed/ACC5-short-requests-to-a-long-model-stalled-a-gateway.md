@@ -10,4 +10,7 @@
 
 **Test.** `TestAShortClaimDoesNotPayForTheLongest`, which failed before.
 
-**Still open.** With `least_length`, a small body becomes its class's codes, which are hashed before the rate is checked, and not charged to the tenant's memory. No fix has been tried for that. `TestARequestIsChargedForTheClassThatItAsksFor` is marked as expected to fail.
+**The rest.** With `least_length`, a small body became its class's codes, which were hashed before the rate was checked, and charged to nobody. The codes beyond a request's values are now charged to its tenant's memory, and take the tenant's turn before they are hashed.
+Beside 200 such senders, another tenant's median went from 2,977 ms to 6, in one run each. `TestARequestIsChargedForTheClassThatItAsksFor` failed before.
+
+**Cost.** A tenant with many padded requests in progress is told busy sooner.
