@@ -84,7 +84,7 @@ func (t *term) accept(p *plan.Planner, now, agreed time.Time, r store.Request) {
 	t.library.version(r.Header.Model)
 	accepted, due := planTimes(now, agreed, r.Accepted, r.Due)
 	p.Accept(now, queue.Request{
-		Key: key, Model: service.QueueOf(r.Header.Model, r.Length), Class: r.Class, Accepted: accepted, Due: due, Expires: r.Expires,
+		Key: key, Model: service.QueueOf(r.Header.Model, r.Length), Class: r.Class, Lane: r.Lane, Accepted: accepted, Due: due, Expires: r.Expires,
 	})
 }
 

@@ -43,10 +43,10 @@ type Grant struct {
 	Held map[string]float64
 	// Overflowing are the tenants that hold more than their share of the live work.
 	Overflowing map[string]bool
-	// OverflowingIn has, for each light version, the tenants that hold more than their share in that version's work alone.
+	// OverflowingIn has, for each version, the tenants that hold more than their share in that version's work alone.
 	OverflowingIn map[[32]byte]map[string]bool
-	// InLineWait is the longest wait that a live request may ask for, and count as in line.
-	InLineWait time.Duration
+	// InLine is the in-line lane's room.
+	InLine LaneRoom
 	// Behind is the age of what the scheduler has heard from the stores. The grant may leave out any younger request.
 	Behind time.Duration
 	// Expires is the served time at which a request that is accepted now is to fail.
@@ -60,9 +60,14 @@ type Terms struct {
 	// Live is the room for live requests, which go before all work that is due later. Overflow is the room for the live requests
 	// of an overflowing tenant, and Standard for standard work. Both of these kinds wait behind the whole backlog.
 	Live, Overflow, Standard Room
-	// Light is the work of lone live requests that may come, and leave the version light.
-	// InLine is the part of that work which in-line requests may have, however full the other rooms are.
-	Light, InLine float64
+	// Light is the work of lone live requests that may come in the ordinary lane, and leave the version light.
+	Light float64
+	// InLine is the headroom for in-line requests, however full the other rooms are.
+	InLine float64
+	// InLineWait is the longest wait that a lone live request may ask for, and be in line.
+	InLineWait time.Duration
+	// RowPrice is the provers' time for one request. Price is more if the request's memory is scarcer than that time.
+	RowPrice float64
 	// TooSlow says that even the version's quickest batch would miss the deadline. TooSlow only explains a refusal.
 	TooSlow bool
 }
@@ -96,11 +101,12 @@ type Controller struct {
 	// heaviest is the most work that any tenant holds, and mean is the average over the tenants that hold any.
 	heaviest, mean float64
 	demand         demand
+	lane           lane
 
 	// permits are the permits that the scheduler may not have heard of when it made the grant.
 	permits []*Permit
-	// spent is the work of those permits, and spentLight is the part that was admitted as light.
-	spent, spentLight float64
+	// spent is the work of those permits. spentLight is the part that was admitted as light, and spentInLine the part in line.
+	spent, spentLight, spentInLine float64
 	// spentBy is each tenant's part of spent.
 	spentBy map[string]float64
 	// opened has the versions whose Opening is counted in spent.
@@ -120,7 +126,9 @@ type Permit struct {
 	model      [32]byte
 	count      int
 	// work is the requests' work times the number of gateways, since every gateway may be admitting as much.
-	work    float64
+	work float64
+	// rows is work at the RowPrice, if the requests are in line.
+	rows    float64
 	settled time.Time
 	void    bool
 	// light says that the requests fitted into their version's Light room.
@@ -132,6 +140,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.demand.fade(asked.Sub(c.asked))
+	c.lane.renew(asked.Sub(c.asked), g.InLine)
 	c.grant, c.asked = g, asked
 	c.grant.Gateways = max(1, g.Gateways)
 	c.permits = slices.DeleteFunc(c.permits, func(p *Permit) bool {
@@ -141,7 +150,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	for _, work := range g.Held {
 		c.heaviest, c.mean = max(c.heaviest, work), c.mean+work/float64(len(g.Held))
 	}
-	c.spent, c.spentLight, c.spentBy, c.opened = 0, 0, map[string]float64{}, map[[32]byte]bool{}
+	c.spent, c.spentLight, c.spentInLine, c.spentBy, c.opened = 0, 0, 0, map[string]float64{}, map[[32]byte]bool{}
 	for _, p := range c.permits {
 		c.count(p)
 	}
@@ -153,11 +162,20 @@ func (c *Controller) count(p *Permit) {
 		c.opened[p.model] = true
 		c.spent += c.grant.Terms[p.model].Opening
 	}
-	if c.spent += p.work; p.light {
-		c.spentLight += p.work
-	}
-	c.spentBy[p.tenant] += p.work
+	c.spend(p, 1)
 	c.heaviest = max(c.heaviest, c.held(p.tenant))
+}
+
+// spend counts a fraction of a permit's work as spent. A negative fraction is given back.
+func (c *Controller) spend(p *Permit, fraction float64) {
+	work := fraction * p.work
+	c.spent, c.lane.Free = c.spent+work, c.lane.Free-fraction*p.rows
+	c.spentBy[p.tenant] += work
+	if p.Lane == service.InLine {
+		c.spentInLine += work
+	} else if p.light {
+		c.spentLight += work
+	}
 }
 
 func (c *Controller) held(tenant string) float64 { return c.grant.Held[tenant] + c.spentBy[tenant] }
@@ -217,10 +235,18 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 		return nil, service.Busy{RetryAfter: 5 * time.Second}
 	}
 	price, room := terms.Price*float64(c.grant.Gateways), terms.Standard
-	loneLive, lightWork := ask.Class == service.Live && ask.Job == "", c.spentLight+price*float64(ask.Count)
-	light := loneLive && lightWork <= terms.Light
-	dueInLine := ask.Within > 0 && ask.Within <= c.grant.InLineWait
-	inLine := loneLive && dueInLine && lightWork <= terms.InLine
+	loneLive, work := ask.Class == service.Live && ask.Job == "", price*float64(ask.Count)
+	p := &Permit{Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Queue(), count: ask.Count, work: work}
+	rows := terms.RowPrice * float64(c.grant.Gateways*ask.Count)
+	asksInLine, onTimeInLine := loneLive && ask.Within > 0 && ask.Within <= terms.InLineWait, c.spentInLine+work <= terms.InLine
+	// A flood that the ordinary lane can't keep up with would gain nothing by a part of the in-line lane.
+	floods := c.grant.OverflowingIn[p.model][p.tenant]
+	if asksInLine && onTimeInLine && !floods && c.lane.take(p.model, p.tenant, rows) {
+		p.Lane, p.rows = service.InLine, rows
+		c.demand.add(ask.Tenant, rows)
+		return c.issue(p), service.Busy{}
+	}
+	light := loneLive && c.spentLight+work <= terms.Light
 	overflowing := c.grant.Overflowing
 	if light {
 		overflowing = c.grant.OverflowingIn[ask.Queue()]
@@ -232,7 +258,7 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	}
 	blame := 1 - ask.Excused
 	if ask.Job == "" {
-		blame = c.demand.add(ask.Tenant, price*float64(ask.Count))
+		blame = c.demand.add(ask.Tenant, work)
 	}
 	if light && !overflowing[ask.Tenant] { // whatever else the tenant floods, these requests cause no overload
 		room.Headroom += room.Extra
@@ -258,20 +284,18 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 		}
 		return free
 	}
-	if short := -free(ask.Count - 1); short > 0 && !inLine {
+	if short := -free(ask.Count - 1); short > 0 {
 		fit := sort.Search(ask.Count-1, func(n int) bool { return free(n) < 0 })
 		return nil, service.Busy{Fit: fit, TooSlow: terms.TooSlow, RetryAfter: max(time.Duration(min(short, 30)*float64(time.Second)), time.Second)}
 	}
-	p := &Permit{
-		Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Queue(),
-		count: ask.Count, work: price * float64(ask.Count), light: light,
-	}
-	if inLine {
-		p.Lane = service.InLine
-	}
+	p.light = light
+	return c.issue(p), service.Busy{}
+}
+
+func (c *Controller) issue(p *Permit) *Permit {
 	c.permits = append(c.permits, p)
 	c.count(p)
-	return p, service.Busy{}
+	return p
 }
 
 // Settle says how many of the requests were recorded by the given time, or may have been. Only the first call counts.
@@ -280,11 +304,8 @@ func (p *Permit) Settle(now time.Time, recorded int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p.settled.IsZero() {
-		unused := p.work * float64(p.count-recorded) / float64(p.count)
-		p.settled, p.void, p.work = now, recorded == 0, p.work-unused
-		if c.spent -= unused; p.light {
-			c.spentLight -= unused
-		}
-		c.spentBy[p.tenant] -= unused
+		used := float64(recorded) / float64(p.count)
+		c.spend(p, used-1)
+		p.settled, p.void, p.work, p.rows = now, recorded == 0, used*p.work, used*p.rows
 	}
 }

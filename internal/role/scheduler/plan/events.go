@@ -23,8 +23,8 @@ func (p *Planner) Tick(now time.Time) {
 	if refresh {
 		p.requests.ForgetJobs(now)
 		p.work.Refresh()
-		p.requests.FindLight(now, p.batcher.InLineWait())
-		p.work.FindInLine()
+		p.requests.FindLight(now)
+		p.batcher.Postpone()
 		p.batcher.RescueStranded()
 		p.expire()
 		p.forgetReplicas()

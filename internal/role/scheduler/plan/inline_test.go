@@ -269,3 +269,22 @@ func TestAFloodsRecoveredBatchesHoldUpNoOtherLiveWork(t *testing.T) {
 		s.mustKeep(passingFlood + election.Seconds())
 	}
 }
+
+func TestOneTenantsBurstLeavesAnotherInLine(t *testing.T) {
+	medianBesideAFloodOf := func(flooded int) float64 {
+		s := newQuickSim(t, 1)
+		for end := s.now.Add(10 * time.Second); s.now.Before(end); s.advance() {
+			for range s.arrivals(5) {
+				s.submitAs(0, s.models[0], service.Live, time.Second)
+			}
+			for range s.arrivals(15_000) {
+				s.submitAs(1, s.models[flooded], service.Live, time.Second)
+			}
+		}
+		s.drain()
+		return s.waits(func(k kind) bool { return k.tenant == "0" }).p50
+	}
+	if same, twin := medianBesideAFloodOf(0), medianBesideAFloodOf(1); same > 1.5*twin {
+		t.Errorf("the median is %.2f s beside a flood of the same version, and %.2f s beside one of its twin", same, twin)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
@@ -87,26 +86,6 @@ func TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart(t *testing.T) {
 	host.speed = speed
 	if refused := refusedAfterAMinute(); refused > usually+0.01 {
 		t.Errorf("a minute later it refuses %.0f%% of its load, where it refused %.0f%%", 100*refused, 100*usually)
-	}
-}
-
-func TestOneTenantsBurstLeavesAnotherInLine(t *testing.T) {
-	knownbug.Expect(t, "LIM4")
-	medianBesideAFloodOf := func(flooded int) float64 {
-		s := newQuickSim(t, 1)
-		for end := s.now.Add(10 * time.Second); s.now.Before(end); s.advance() {
-			for range s.arrivals(5) {
-				s.submitAs(0, s.models[0], service.Live, time.Second)
-			}
-			for range s.arrivals(15_000) {
-				s.submitAs(1, s.models[flooded], service.Live, time.Second)
-			}
-		}
-		s.drain()
-		return s.waits(func(k kind) bool { return k.tenant == "0" }).p50
-	}
-	if same, twin := medianBesideAFloodOf(0), medianBesideAFloodOf(1); same > 1.5*twin {
-		t.Errorf("the median is %.2f s beside a flood of the same version, and %.2f s beside one of its twin", same, twin)
 	}
 }
 

@@ -62,6 +62,8 @@ type sim struct {
 	// A stack takes commitTime to store, and rowTime for each row. The commitTimes of Config.StoringOverlap stacks overlap.
 	commitTime, rowTime time.Duration
 	committing          []commit
+	// recordTime is how old a lone request is when the scheduler hears of it.
+	recordTime time.Duration
 	// The scheduler arbitrates one batch at a time too.
 	arbitrating []command.Arbitrate
 	verdictAt   time.Time
@@ -261,18 +263,19 @@ func (s *sim) submit(tenant int, m *simModel) *simRequest {
 }
 
 func (s *sim) submitAs(tenant int, m *simModel, class service.Class, within time.Duration) *simRequest {
-	s.offered[tenant]++
+	s.offered[tenant%tenants]++
 	s.wanted[m.digest] = true
 	permit, _ := s.controllers[s.rand.IntN(2)].Admit(s.now, service.Ask{Tenant: strconv.Itoa(tenant), Model: m.digest, Class: class, Count: 1, Within: within})
 	if permit == nil {
-		if s.refuse(tenant, m, class, 1); s.planner != nil {
+		if s.refuse(tenant%tenants, m, class, 1); s.planner != nil {
 			s.planner.Refused(s.now, m.digest, 1)
 		}
 		return nil
 	}
 	permit.Settle(s.now, 1)
 	key := queue.Key{Tenant: strconv.Itoa(tenant), ID: strconv.FormatUint(s.rand.Uint64(), 36)}
-	r := &simRequest{Request: queue.Request{Key: key, Model: m.digest, Class: class, Accepted: s.now, Due: s.now.Add(within), Expires: permit.Expires}}
+	accepted := s.now.Add(-s.recordTime)
+	r := &simRequest{Request: queue.Request{Key: key, Model: m.digest, Class: class, Lane: permit.Lane, Accepted: accepted, Due: accepted.Add(within), Expires: permit.Expires}}
 	s.open[key] = r
 	if s.planner != nil {
 		s.planner.Accept(s.now, r.Request)

@@ -23,22 +23,21 @@ type Backlog struct {
 	InLine float64
 }
 
-// A pending batch is consecutive requests of a lane, up to a full batch of them, or else a job's lines that are not loaded.
+// A pending batch is consecutive requests of a tier, up to a full batch of them, or else a job's lines that are not loaded.
 type pending struct {
 	version       *catalog.Version
-	lane          queue.Lane
+	tier          queue.Tier
 	first, length int       // first is negative if they are not loaded
 	accepted, due time.Time // of its first request
-	inLine        bool
 }
 
-func (p pending) place() time.Time { return queue.Place(p.due, p.inLine) }
+func (c *Batcher) place(p pending) workload.Place { return c.work.Place(p.tier, p.due) }
 
-func (p pending) waiting() *queue.Waiting { return p.version.Queue.Lane(p.lane) }
+func (p pending) waiting() *queue.Waiting { return p.version.Queue.Tier(p.tier) }
 
 // menu has no long tasks for standard and bulk work, since those take the memory of live ones, and are slow to pause.
 func (p pending) menu() *capacity.Menu {
-	if p.lane >= queue.Standard {
+	if p.tier >= queue.Standard {
 		return p.version.Menu.Short()
 	}
 	return p.version.Menu
@@ -47,21 +46,21 @@ func (p pending) menu() *capacity.Menu {
 // pendingBatches divides all the queues, and lists the batches in the order in which they would be proved.
 func (c *Batcher) pendingBatches() (list []pending) {
 	for _, v := range c.catalog.Versions {
-		for lane := range queue.Lanes {
-			w := v.Queue.Lane(lane)
+		for tier := range queue.Tiers {
+			w := v.Queue.Tier(tier)
 			for first := 0; first < w.Len() && v.Menu != nil; {
-				p := pending{version: v, lane: lane, first: first, accepted: w.Accepted(first), due: w.Due(first), inLine: w.InLine(first)}
+				p := pending{version: v, tier: tier, first: first, accepted: w.Accepted(first), due: w.Due(first)}
 				p.length = min(p.menu().Bulk.Rows, w.Len()-first)
 				list, first = append(list, p), first+p.length
 			}
 		}
 	}
 	for _, j := range c.requests.Jobs() {
-		if unloaded, _ := j.Left(); j.Lane != queue.Bulk && unloaded > 0 && c.catalog.Version(j.Model).Menu != nil {
-			list = append(list, pending{c.catalog.Version(j.Model), j.Lane, -1, unloaded, j.Accepted, j.Place, false})
+		if unloaded, _ := j.Left(); j.Tier != queue.Bulk && unloaded > 0 && c.catalog.Version(j.Model).Menu != nil {
+			list = append(list, pending{c.catalog.Version(j.Model), j.Tier, -1, unloaded, j.Accepted, j.Place})
 		}
 	}
-	slices.SortStableFunc(list, func(a, b pending) int { return a.place().Compare(b.place()) })
+	slices.SortStableFunc(list, func(a, b pending) int { return c.place(a).Compare(c.place(b)) })
 	return list
 }
 
@@ -79,11 +78,12 @@ func (c *Batcher) Measure() { c.measure() }
 
 // measure goes through all the batches, closed or pending, by due time, and forecasts when each will be done.
 func (c *Batcher) measure() line {
+	c.measureCapacity()
 	l := line{list: c.pendingBatches()}
-	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.lane == queue.Overflow }); i >= 0 {
+	if i := slices.IndexFunc(l.list, func(p pending) bool { return p.tier == queue.Overflow }); i >= 0 {
 		l.flood = l.list[i].accepted
 	}
-	c.backlogs, c.pressed, c.behind, c.flooded = map[*catalog.Team]*Backlog{}, false, false, !l.flood.IsZero()
+	c.backlogs, c.pressed, c.behind = map[*catalog.Team]*Backlog{}, false, false
 	closed := slices.DeleteFunc(slices.Clone(c.work.Batches), func(b *workload.Batch) bool { return b.Passed || b.Service == service.Bulk })
 	// The sealers and the stores work beside the provers, so only what they need beyond those adds to the backlog.
 	storing := c.work.StoringBacklog()
@@ -93,30 +93,32 @@ func (c *Batcher) measure() line {
 	for _, team := range c.catalog.Teams {
 		c.backlogs[team] = &Backlog{Total: max(0, storing), Ahead: max(0, storing), Slack: math.Inf(1)}
 	}
-	addClosed := func(until time.Time) {
-		for ; len(closed) > 0 && (until.IsZero() || !closed[0].Place().After(until)); closed = closed[1:] {
+	addClosed := func(until *workload.Place) {
+		for ; len(closed) > 0 && (until == nil || c.work.PlaceOf(closed[0]).Compare(*until) <= 0); closed = closed[1:] {
 			if b := closed[0]; b.Trial() {
 				c.add(b.Version, b.Due, false, b.Left, 0, math.Inf(1))
 			} else {
-				c.add(b.Version, b.Due, b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
+				done := b.Tail + c.add(b.Version, b.Due, b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
+				c.behind = c.behind || b.Service != service.Live && done > b.Due.Sub(c.clock.Now).Seconds()
 			}
 		}
 	}
 	// Admission leaves room for one open batch to be filled or padded, but not for those of many versions.
 	grown, mostPadding, lines := 0.0, 0.0, unloadedLines{}
 	for i, next := range l.list {
-		if next.lane == queue.Bulk {
+		if next.tier == queue.Bulk {
 			break
 		}
-		addClosed(next.place())
+		place := c.place(next)
+		addClosed(&place)
 		menu := next.menu()
 		f, share := menu.Cover(next.length), menu.Share(next.length)
 		own, padding := share-menu.Share(1), max(0, menu.Closed(next.length)-share)
 		if next.first < 0 {
 			share, own, padding = lines.add(next), 0, 0
 		}
-		done := f.Tail + c.add(next.version, next.due, next.inLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
-		c.behind = c.behind || next.lane != queue.Live && done > (next.due.Sub(c.clock.Now)+c.clock.Target).Seconds()
+		done := f.Tail + c.add(next.version, next.due, next.tier == queue.InLine, share+min(padding, mostPadding), f.Storing/f.Busy, c.timeLeft(next.accepted, f.Tail))
+		c.behind = c.behind || next.tier > queue.Live && done > next.due.Sub(c.clock.Now).Seconds()
 		grown, mostPadding = grown+own, max(mostPadding, padding)
 		c.work.Expect(next.accepted, next.due, done)
 		if c.clock.Since(next.accepted).Seconds()+done <= c.clock.Mark(clock.CloseMark) {
@@ -129,11 +131,11 @@ func (c *Batcher) measure() line {
 			l.frozen = i
 		}
 	}
-	addClosed(time.Time{})
+	addClosed(nil)
 	return l
 }
 
-// unloadedLines are those of each lane's jobs so far, with the open batch that they will join, and the seconds that all those take.
+// unloadedLines are those of each tier's jobs so far, with the open batch that they will join, and the seconds that all those take.
 type unloadedLines map[*queue.Waiting]struct {
 	rows    int
 	seconds float64
@@ -166,7 +168,7 @@ func (c *Batcher) add(v *catalog.Version, due time.Time, inLine bool, seconds, s
 	if own == nil {
 		return 0
 	}
-	done, passed := own.Total+seconds, due.Sub(c.clock.Now) > c.clock.Target
+	done, passed := own.Total+seconds, !inLine && due.Sub(c.clock.Now) > c.clock.Target
 	if !inLine && done > timeLeft {
 		c.pressed = true
 	}
@@ -182,6 +184,21 @@ func (c *Batcher) add(v *catalog.Version, due time.Time, inLine bool, seconds, s
 		}
 	}
 	return done
+}
+
+// FloodIsBehind reports whether standard or overflowing work will be done after its due time, and yet has time to give: the target
+// is far below the deadline, and nothing is about to miss the deadline.
+func (c *Batcher) FloodIsBehind() bool {
+	return c.behind && !c.pressed && c.clock.Target <= c.clock.Deadline/10
+}
+
+// Postpone lets live work pass a flood that is behind. It is called after each refresh.
+func (c *Batcher) Postpone() {
+	var by time.Duration
+	if c.FloodIsBehind() {
+		by = clock.Duration(c.clock.Mark(clock.DueMark - clock.StandardMark))
+	}
+	c.work.Postpone(by)
 }
 
 // Backlog is that of the provers which can take a version, as it was last measured.
@@ -204,27 +221,27 @@ func (c *Batcher) backlogOf(team *catalog.Team) Backlog {
 // Bulk work is never overdue, so it must not wait for batches that aren't moving.
 func (c *Batcher) closedBefore(p pending) (seconds float64) {
 	for _, b := range c.work.Batches {
-		if !b.Place().After(p.place()) && (p.lane != queue.Bulk || b.Version == p.version || b.Version.Menu != nil && !b.Stuck()) {
+		if c.work.PlaceOf(b).Compare(c.place(p)) <= 0 && (p.tier != queue.Bulk || b.Version == p.version || b.Version.Menu != nil && !b.Stuck()) {
 			seconds += b.Left * p.version.Team.Overlap(b.Version.Team)
 		}
 	}
 	return seconds
 }
 
-// Load is the fraction of the cluster's time that the batches of the lanes before this one have lately taken.
-func (c *Batcher) Load(before queue.Lane) (load float64) {
-	for lane := range before {
-		load += c.loads[lane].At(c.clock.Now)
+// Load is the fraction of the cluster's time that the batches of the tiers before this one have lately taken.
+func (c *Batcher) Load(before queue.Tier) (load float64) {
+	for tier := range before {
+		load += c.fraction(&c.loads[tier])
 	}
 	return min(load, maxLoad)
 }
 
-// LeftForBulk is the fraction of the cluster's time that the other lanes would leave, if only a fraction of the fleet were kept.
+// LeftForBulk is the fraction of the cluster's time that the other tiers would leave, if only a fraction of the fleet were kept.
 func (c *Batcher) LeftForBulk(kept float64) float64 {
 	return kept - min(c.Load(queue.Bulk), maxLoad*kept)
 }
 
-// PeakLiveLoad is about the highest that the live lane's has been in the last peakFades. A flood holds it down for a while.
+// PeakLiveLoad is about the highest that the live tier's has been in the last peakFades. A flood holds it down for a while.
 // The same work is a smaller part of a fleet that has grown since.
 func (c *Batcher) PeakLiveLoad() float64 {
 	grown := max(1, float64(c.meter.Provers())/float64(max(1, c.peakProvers)))
@@ -243,6 +260,9 @@ func (c *Batcher) Waits() queue.Waits {
 	for _, v := range c.catalog.Versions {
 		if v.Menu != nil && (len(v.Queue.Held()) > 0 || c.requests.Len() == 0) {
 			budget, tail = max(budget, v.Menu.Quickest.Latency()), max(tail, v.Menu.Steady.Tail)
+			if w := v.Queue.Tier(queue.Live); w.Len() > 0 {
+				budget = max(budget, min(w.Asked(0).Seconds(), c.clock.Mark(clock.GrowthMark))/2)
+			}
 		}
 	}
 	wait := func(less float64) time.Duration {
@@ -253,14 +273,14 @@ func (c *Batcher) Waits() queue.Waits {
 
 // PassingLoad is the fraction of the cluster's time that live work would take from a flood.
 func (c *Batcher) PassingLoad() float64 {
-	return min(c.Load(queue.Overflow), c.liveRows.At(c.clock.Now)+passingShare+c.InLineLoad())
+	return min(c.Load(queue.Overflow), c.fraction(&c.liveRows)+passingShare+c.InLineLoad())
 }
 
 // InLineLoad is the fraction of the provers' time that in-line batches have lately taken.
-func (c *Batcher) InLineLoad() float64 { return min(c.inLineLoad.At(c.clock.Now), maxLoad) }
+func (c *Batcher) InLineLoad() float64 { return min(c.fraction(&c.inLineLoad), maxLoad) }
 
-// ComingInLineLoad is the fraction of the provers' time that calls which ask to be in line are expected to take. It follows a rise
+// ComingInLineLoad is the fraction of the provers' time that in-line calls are expected to take. It follows a rise
 // within seconds, since standard work that was admitted in those seconds would otherwise fall behind, and then hold up live work.
-func (c *Batcher) ComingInLineLoad() float64 { return min(c.askedInLine.At(c.clock.Now), maxLoad) }
+func (c *Batcher) ComingInLineLoad() float64 { return min(c.fraction(&c.comingInLine), maxLoad) }
 
-const askedPeriod = 8 * time.Second
+const comingPeriod = 8 * time.Second

@@ -62,26 +62,26 @@ type Batcher struct {
 	backlogs map[*catalog.Team]*Backlog
 	// frugal is what SetFrugal last said.
 	frugal bool
-	// flooded says that some live requests have overflowed, and wait.
-	flooded bool
 	// pressed says that some work which is not in line would not be done by LateMark.
 	pressed bool
-	// behind says that some standard or overflowing work is so far past its due time that new live requests would miss the target behind it.
+	// behind says that some standard or overflowing work will be done after its due time, so that new live requests would wait for it.
 	behind bool
 
 	pacer, inLinePacer pacer
 	convoyPacers       map[*catalog.Version]*convoyPacer
 	inLineLoad         queue.Rate              // seconds of the provers' time
-	loads              [queue.Lanes]queue.Rate // seconds of the cluster's time
-	liveRows           queue.Rate              // the part of the live lane's that is no overhead
-	askedInLine        queue.Rate              // the part of inLineLoad whose callers asked for it, over a shorter period
-	peakLive           float64
-	peaked             time.Time
+	loads              [queue.Tiers]queue.Rate // seconds of the cluster's time
+	liveRows           queue.Rate              // the part of the in-line and live tiers' that is no overhead
+	comingInLine       queue.Rate              // inLineLoad over a shorter period
+	// capacity is the work that the fleet does in a second.
+	capacity float64
+	peakLive float64
+	peaked   time.Time
 	// peakProvers is how many provers peakLive was a fraction of.
 	peakProvers int
 	// awaited says that a batch waits for the provers before it closes.
 	awaited bool
-	// waiting is why each lane is not a batch yet, and notice is when the gateways were last told that it is about to be.
+	// waiting is why each tier is not a batch yet, and notice is when the gateways were last told that it is about to be.
 	waiting map[*queue.Waiting]Reason
 	notice  map[*catalog.Version]time.Time
 	delays  map[*catalog.Version]delay
@@ -90,9 +90,9 @@ type Batcher struct {
 // New returns the batcher of a catalog's queues.
 func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versions *catalog.Catalog, work *workload.Workload, dispatcher *dispatch.Dispatcher) *Batcher {
 	return &Batcher{
-		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher,
+		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher, capacity: 1,
 		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
-		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{}, askedInLine: queue.Rate{Period: askedPeriod},
+		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{}, comingInLine: queue.Rate{Period: comingPeriod},
 	}
 }
 
@@ -122,7 +122,7 @@ func (c *Batcher) CloseBatches() {
 	case !c.clock.Warm():
 	case l.frozen > 0 && backlog <= c.clock.Mark(1):
 		for _, next := range l.list[:l.frozen] {
-			if next.inLine {
+			if next.tier == queue.InLine {
 				continue
 			}
 			// A padded batch may have taken this one's requests too.
@@ -131,7 +131,6 @@ func (c *Batcher) CloseBatches() {
 				c.closeBatch(next, next.menu().Now(c.describe(next)))
 			}
 		}
-		c.closeInLine(l)
 	default:
 		c.closeForTarget(l)
 	}
@@ -139,7 +138,7 @@ func (c *Batcher) CloseBatches() {
 
 // wait is how long a pending batch's first request should take at most. One that has overflowed still wants its result at once.
 func (c *Batcher) wait(p pending) time.Duration {
-	if p.lane == queue.Overflow {
+	if p.tier == queue.Overflow {
 		return c.clock.Target
 	}
 	return p.due.Sub(p.accepted)
@@ -150,35 +149,33 @@ func (c *Batcher) hasTime(p pending) bool {
 	return c.wait(p)-c.clock.Since(p.accepted) > c.clock.Target
 }
 
-// from is the first lane that a pending batch takes from. Live requests that may not pass a flood go along with it.
-func (c *Batcher) from(p pending) queue.Lane {
-	if p.lane == queue.Overflow && c.waiting[p.version.Queue.Lane(queue.Live)] > Filling {
+// from is the first tier that a pending batch takes from. Live requests that may not pass a flood go along with it.
+func (c *Batcher) from(p pending) queue.Tier {
+	if p.tier == queue.Overflow && c.waiting[p.version.Queue.Tier(queue.Live)] > Filling {
 		return queue.Live
 	}
-	return p.lane
+	return p.tier
 }
 
 func (c *Batcher) describe(p pending) capacity.Queue {
 	w, spent := p.waiting(), c.clock.Since(p.accepted).Seconds()+c.closedBefore(p)
 	q := capacity.Queue{
-		Length: w.Len(), Flow: w.Flow(c.clock.Now), Filler: p.version.Queue.From(p.lane + 1), OnTime: p.lane == queue.Live && p.version.OnTime,
+		Length: w.Len(), Flow: w.Flow(c.clock.Now), Filler: p.version.Queue.From(p.tier) - w.Len(), OnTime: p.tier == queue.Live && p.version.OnTime,
 		Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(), Remaining: c.wait(p).Seconds() - spent, Due: c.clock.Mark(clock.DueMark) - spent,
 	}
-	if from := c.from(p); from != p.lane {
-		q.Length += p.version.Queue.Lane(from).Len()
+	if from := c.from(p); from != p.tier {
+		q.Length += p.version.Queue.Tier(from).Len()
 	}
-	if p.lane == queue.Bulk {
+	if p.tier == queue.Bulk {
 		q.Length, q.Flow, q.Due = w.Companions(c.clock.Deadline), 0, math.Inf(1)
 	}
-	if p.inLine {
-		q.LatencyWeight = 1
-	} else if c.wait(p) <= c.clock.Target {
+	if c.wait(p) <= c.clock.Target {
 		q.LatencyWeight = max(0, 1-c.Backlog(p.version).Total/c.clock.Mark(clock.GrowthMark))
 	}
 	return q
 }
 
-// A round is one pass over the lanes' first batches, the most urgent first.
+// A round is one pass over the tiers' first batches, the most urgent first.
 type round struct {
 	*Batcher
 	line
@@ -188,14 +185,14 @@ type round struct {
 	idle bool
 }
 
-// closeForTarget closes at most one batch of each lane, for the first two reasons. The overdue
+// closeForTarget closes at most one batch of each tier, for the first two reasons. The overdue
 // batches wait for nothing but the provers and the seals.
 func (c *Batcher) closeForTarget(l line) {
 	r := round{Batcher: c, line: l, idle: c.work.Idle()}
 	c.awaited = false
 	for i, next := range l.list {
 		w := next.waiting()
-		if next.first != 0 || w.Len() == 0 || c.joinsConvoy(next) {
+		if next.first != 0 || w.Len() == 0 || next.tier == queue.InLine {
 			continue
 		}
 		overdue := i < l.overdue && !c.hasJustPassed(l, next)
@@ -211,28 +208,19 @@ func (c *Batcher) closeForTarget(l line) {
 		if c.waiting[w] = why; why == BusyStores && overdue {
 			return
 		}
-		// In-line batches always come first, and wait for a pacer of their own. If they held others back, those would never close.
-		r.holding = r.holding || why != Filling && why != Flooded && !c.hasTime(next) && !next.inLine
+		r.holding = r.holding || why != Filling && why != Flooded && !c.hasTime(next)
 	}
-}
-
-// closeInLine does for the in-line batches alone what closeForTarget does.
-func (c *Batcher) closeInLine(l line) {
-	awaited := c.awaited
-	l.list = slices.DeleteFunc(slices.Clone(l.list), func(p pending) bool { return !p.inLine })
-	c.closeForTarget(l)
-	c.awaited = c.awaited || awaited
 }
 
 // passesFlood reports whether a batch must keep to passingShare. An in-line batch need not, since admission leaves it its time.
 func (l line) passesFlood(p pending) bool {
-	return p.lane == queue.Live && !p.inLine && !l.flood.IsZero() && l.flood.Before(p.accepted)
+	return p.tier == queue.Live && !l.flood.IsZero() && l.flood.Before(p.accepted)
 }
 
 // hasJustPassed reports whether a young batch is ahead of a flood, or is in line. Closing it would not help the work behind it,
 // since the next batch would pass that work too, at another fixed cost.
 func (c *Batcher) hasJustPassed(l line, p pending) bool {
-	return (p.inLine || l.passesFlood(p)) && c.clock.Since(p.accepted) < c.clock.Target
+	return (p.tier == queue.InLine || l.passesFlood(p)) && c.clock.Since(p.accepted) < c.clock.Target
 }
 
 // awaitsLines reports whether jobs' lines are on their way to a batch. Even an overdue one waits for them, or each small
@@ -247,17 +235,17 @@ func (c *Batcher) awaitsLines(p pending) bool {
 
 // isThrifty reports whether a batch may take longer in order to cost less. Its lines then stay loaded for longer, and must not keep out others.
 func (c *Batcher) isThrifty(p pending) bool {
-	return p.lane >= queue.Standard && c.requests.Roomy(p.lane) && !c.requests.BulkDueBy(c.clock.Now.Add(c.clock.Deadline))
+	return p.tier >= queue.Standard && c.requests.Roomy(p.tier) && !c.requests.BulkDueBy(c.clock.Now.Add(c.clock.Deadline))
 }
 
 // givesWay reports whether a live batch is due later than the target only for the sake of busier versions. It still takes time that nothing else needs.
 func (c *Batcher) givesWay(p pending) bool {
-	return p.lane == queue.Live && p.waiting().Asked(0) <= c.clock.Target && c.wait(p) > c.clock.Target
+	return p.tier == queue.Live && p.waiting().Asked(0) <= c.clock.Target && c.wait(p) > c.clock.Target
 }
 
 // expectsCompany reports whether another live request should come while a batch waits, though they are too rare to be a flow.
 func (c *Batcher) expectsCompany(p pending) bool {
-	return p.lane == queue.Live && p.version.Queue.Rate(c.clock.Now, service.Live)*c.wait(p).Seconds() > 1
+	return p.tier == queue.Live && p.version.Queue.Rate(c.clock.Now, service.Live)*c.wait(p).Seconds() > 1
 }
 
 // giveNotice reports whether a version's batch may close now. Gateways admit requests into an open batch without
@@ -294,7 +282,7 @@ func (c *Batcher) overhead(p pending, f *capacity.Forecast) overhead {
 
 // shared is what a batch saves of the whole cluster's time by closing with a convoy.
 func (c *Batcher) shared(p pending, f *capacity.Forecast) float64 {
-	if !c.joinsConvoy(p) {
+	if p.tier != queue.InLine {
 		return 0
 	}
 	return f.Shared() * c.catalog.Fleet().Overlap(p.version.Team)
@@ -310,29 +298,27 @@ func (c *Batcher) closeBatch(p pending, f *capacity.Forecast) {
 func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workload.Batch {
 	v := p.version
 	// While a more urgent batch waits out its notice, this one must too. It may then need no batch of its own.
-	if (v.Queue.Len() < f.Rows || c.Closing(v)) && p.lane != queue.Bulk && !c.giveNotice(v) {
+	if (v.Queue.Len() < f.Rows || c.Closing(v)) && p.tier != queue.Bulk && !c.giveNotice(v) {
 		return nil
 	}
 	c.fillFromShorter(p, f.Rows, f.Makespan)
 	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
 	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
 		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare(p))
-	} else if p.lane == queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
+	} else if p.tier <= queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
 		c.chargeFixed(p, c.overhead(p, f))
 	}
 	busy := f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team) - c.shared(p, f)
-	c.loads[p.lane].Add(c.clock.Now, max(f.Busy*c.catalog.Fleet().Overlap(v.Team)-c.shared(p, f), f.Storing))
-	if p.inLine {
-		c.inLineLoad.Add(c.clock.Now, busy+c.shared(p, f)) // admission does not count on narrow tasks finding their pairs
+	c.count(&c.loads[p.tier], max(f.Busy*c.catalog.Fleet().Overlap(v.Team)-c.shared(p, f), f.Storing))
+	if p.tier == queue.InLine { // admission does not count on narrow tasks finding their pairs
+		c.count(&c.inLineLoad, busy+c.shared(p, f))
+		c.count(&c.comingInLine, busy+c.shared(p, f))
 	}
-	if p.inLine && c.wait(p) < c.clock.Target {
-		c.askedInLine.Add(c.clock.Now, busy+c.shared(p, f))
+	if p.tier <= queue.Live {
+		c.count(&c.liveRows, busy-c.overhead(p, f).provers)
 	}
-	if p.lane == queue.Live {
-		c.liveRows.Add(c.clock.Now, busy-c.overhead(p, f).provers)
-	}
-	load := c.Load(queue.Lanes)
-	return c.work.Open(v, f, v.Queue.Take(p.lane, c.from(p), f.Rows), c.isThrifty(p) && load >= thriftyLoad, load < pipelineLoad)
+	load := c.Load(queue.Tiers)
+	return c.work.Open(v, f, v.Queue.Take(p.tier, c.from(p), f.Rows), c.isThrifty(p) && load >= thriftyLoad, load < pipelineLoad)
 }
 
 // Doubt is how much longer than the backlog the closed batches may take. One that has outlasted its forecast shows that the

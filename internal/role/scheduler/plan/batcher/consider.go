@@ -29,9 +29,9 @@ type prospect struct {
 func (r *round) prospect(p pending, ahead float64) prospect {
 	b := prospect{pending: p, queue: r.describe(p), waited: r.clock.Since(p.accepted), ahead: ahead}
 	// A bulk job's last lines count as a full batch once the job is nearly due, or live batches could keep the pacer in debt for ever.
-	bulkNearlyDue := p.lane == queue.Bulk && p.waiting().JobDueBy(r.clock.Now.Add(r.clock.Deadline))
+	bulkNearlyDue := p.tier == queue.Bulk && p.waiting().JobDueBy(r.clock.Now.Add(r.clock.Deadline))
 	b.full = b.queue.Length >= p.menu().Bulk.Rows || bulkNearlyDue
-	b.proversAfford, b.storesAfford = r.pacerOf(p).allows(r.clock.Now, r.clock.Target)
+	b.proversAfford, b.storesAfford = r.pacer.allows(r.clock.Now, r.clock.Target)
 	b.finishing = len(r.work.Sealing)+len(r.work.Storing) > 0
 	idle := r.work.Idle() || r.idle && b.proversAfford && b.storesAfford
 	b.alone = b.queue.Flow == 0 && idle && !b.finishing
@@ -75,7 +75,7 @@ func (r *round) reviseFilling(b prospect, f *capacity.Forecast, fillsMore bool) 
 	switch {
 	case r.holdsHeadroom(b):
 		return b.menu().Now(b.queue), false
-	case b.lane == queue.Bulk:
+	case b.tier == queue.Bulk:
 		return f, r.awaitsNextJob(b)
 	case r.hasTimeForCompany(b):
 		return f, f.Patience(b.queue) > 0 && !b.menu().Cheap(f, b.queue.Length)
@@ -110,7 +110,7 @@ func (r *round) wouldOnlyWaitForItsSeal(b prospect, f *capacity.Forecast) bool {
 func (r *round) bottleneck(b prospect, f *capacity.Forecast) Reason {
 	switch {
 	case b.ahead > f.Drain:
-		r.awaited = r.awaited || b.lane != queue.Bulk
+		r.awaited = r.awaited || b.tier != queue.Bulk
 	case !b.storesAfford:
 		return BusyStores
 	case !b.proversAfford:
@@ -121,7 +121,7 @@ func (r *round) bottleneck(b prospect, f *capacity.Forecast) Reason {
 
 // isGathering reports whether a batch's first request is still waiting to see whether it is alone.
 func (r *round) isGathering(p pending, ahead float64) bool {
-	return p.lane != queue.Bulk && r.clock.Since(p.accepted) < min(max(clock.Duration(ahead/2), gather), busyGather)
+	return p.tier != queue.Bulk && r.clock.Since(p.accepted) < min(max(clock.Duration(ahead/2), gather), busyGather)
 }
 
 // takesSpareTime reports whether a quiet version's batch, which is past the target, can have a prover that nothing else needs.
@@ -132,7 +132,7 @@ func (r *round) takesSpareTime(b prospect, f *capacity.Forecast) bool {
 // holdsHeadroom reports whether a standard batch is cheap already, while much work waits. Work that waits takes headroom,
 // and a little more saving is not worth refusing any.
 func (r *round) holdsHeadroom(b prospect) bool {
-	if b.lane != queue.Standard {
+	if b.tier != queue.Standard {
 		return false
 	}
 	muchWaits := r.Backlog(b.version).Total-b.ahead > r.clock.Target.Seconds()
@@ -152,7 +152,7 @@ func (r *round) hasTimeForCompany(b prospect) bool {
 
 // wouldDelayLiveSeals reports whether a batch that has time would join a queue at the sealers or the stores. Live batches would wait behind it there.
 func (r *round) wouldDelayLiveSeals(b prospect, f *capacity.Forecast) bool {
-	hasTime := b.lane != queue.Live && b.due.Sub(r.clock.Now) > r.clock.Target
+	hasTime := b.tier != queue.Live && b.due.Sub(r.clock.Now) > r.clock.Target
 	return hasTime && b.finishing && r.work.StoringBacklog() > b.ahead+f.Makespan
 }
 
@@ -167,13 +167,13 @@ func (r *round) awaitsTurnToPass(b prospect, f *capacity.Forecast) bool {
 
 // isNeeded reports whether the provers are about to need a batch, and may have it.
 func (r *round) isNeeded(b prospect, f *capacity.Forecast) bool {
-	mayOvertake := b.full && b.lane != queue.Live
+	mayOvertake := b.full && b.tier != queue.Live
 	return b.proversAfford && (!r.holding || mayOvertake) && b.ahead <= f.Drain
 }
 
 // isLateBesideIdleProver reports whether a batch has no more reason to wait, and a prover has nothing to do.
 func (r *round) isLateBesideIdleProver(b prospect, f *capacity.Forecast) bool {
-	ripe := b.full && (b.lane == queue.Standard || b.lane == queue.Bulk && r.dispatcher.TakesPatient())
-	affordable := b.proversAfford || r.pacerOf(b.pending).nearlyAllows(r.clock.Now, r.clock.Target)
+	ripe := b.full && (b.tier == queue.Standard || b.tier == queue.Bulk && r.dispatcher.TakesPatient())
+	affordable := b.proversAfford || r.pacer.nearlyAllows(r.clock.Now, r.clock.Target)
 	return (b.waited >= r.wait(b.pending) || ripe) && r.hasIdleProver(b.version, f, affordable)
 }

@@ -2,9 +2,7 @@ package batcher
 
 import (
 	"slices"
-	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
@@ -12,45 +10,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
-
-// InLineWait is the longest wait with which a light version's live requests are in line, and so go before all other work.
-//
-// Only names that ask for less than the cluster's target are in line. Work that goes first has small batches and stacks
-// of its own, and a cluster of many versions can't afford those for all of its live work.
-//
-// But suppose that a zone is lost beside a flood, of standard work or of live work that has overflowed. The provers that are left come to that work only after it
-// is due, and live requests, which are due later, would wait for all of it. So while such work is behind, the cluster's target
-// counts as in line too. That work must have time to give: the target must be far below the deadline, and nothing may be about to miss that.
-// On a slow cluster it may be live work that has put the other behind, and going first would then help neither.
-func (c *Batcher) InLineWait() time.Duration {
-	hasTimeToGive := !c.pressed && c.clock.Target <= c.clock.Deadline/10
-	if liveIsNoCause := c.liveDemand() < capacity.MaxFixedShare; c.behind && hasTimeToGive && liveIsNoCause {
-		return c.clock.Target
-	}
-	return min(service.InLineWait, c.clock.Target-time.Nanosecond)
-}
-
-// liveDemand is the fraction of the provers' time that live work would take, if each version in use closed a small batch twice in each target.
-func (c *Batcher) liveDemand() (demand float64) {
-	for _, v := range c.catalog.Versions {
-		if rate := v.Queue.PunctualRate(c.clock.Now); v.Menu != nil && rate > 0 {
-			demand += v.Menu.Cover(1).Fixed/(c.clock.Target.Seconds()/2+1/rate) + rate*v.Menu.Price()
-		}
-	}
-	return demand
-}
-
-// joinsConvoy reports whether a batch closes with a convoy, and not by its own clock. A convoy counts on finding the provers free. So
-// a batch that is due as soon as an in-line one, but goes before no other work, joins a convoy only while little work is ahead of it.
-func (c *Batcher) joinsConvoy(p pending) bool {
-	if p.lane != queue.Live || c.wait(p) > service.InLineWait && !p.inLine || !c.meter.AffordsConvoys() {
-		return false
-	}
-	backlog := c.Backlog(p.version)
-	littleAhead, othersHaveTime := backlog.Ahead < c.wait(p).Seconds()/2, backlog.Slack > c.clock.Mark(clock.GrowthMark)
-	canBeOnTime := p.menu().Quickest.Makespan < c.wait(p).Seconds()
-	return p.inLine || canBeOnTime && littleAhead && othersHaveTime && !c.flooded
-}
 
 // maxUnproved is how many of a version's batches may be with the provers before its next must wait. Two or three are usual.
 const maxUnproved = 4
@@ -61,13 +20,10 @@ func (c *Batcher) closeConvoys(l line) {
 	var batches []convoy.Batch
 	versions, overdue := map[*catalog.Version]bool{}, false
 	for i, p := range l.list {
-		if p.first != 0 || !c.joinsConvoy(p) {
+		if p.first != 0 || p.tier != queue.InLine {
 			continue
 		}
 		versions[p.version] = true
-		if c.halfAreIdle(p.version) {
-			c.pacerOf(p).forgive(c.clock.Now, c.clock.Target)
-		}
 		why, nearDeadline := c.heldFor(p), i < l.overdue && !c.hasJustPassed(l, p)
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
@@ -91,18 +47,6 @@ func (c *Batcher) closeConvoys(l line) {
 			open, batches = slices.Delete(open, m.Batch, m.Batch+1), slices.Delete(batches, m.Batch, m.Batch+1)
 		}
 	}
-}
-
-// halfAreIdle reports whether half of a version's provers have no task. The pacer goes by the throughput that the provers have shown,
-// which is too low after a start, and stays too low for as long as the pacer holds their work back.
-func (c *Batcher) halfAreIdle(v *catalog.Version) bool {
-	idle := 0
-	for _, prover := range v.Eligible {
-		if len(prover.Jobs()) == 0 && prover.Distance == 0 && prover.Responsive(c.clock.Now) {
-			idle++
-		}
-	}
-	return !c.frugal && !c.dispatcher.BackedUp && 2*idle >= len(v.Eligible)
 }
 
 // heldFor is what keeps a batch from leading a convoy, or Filling if nothing does.

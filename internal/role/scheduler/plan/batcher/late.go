@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
@@ -20,10 +21,11 @@ const delayLasts = 30 * time.Second
 // noteDelays must follow the closing of batches. No decision depends on it.
 func (c *Batcher) noteDelays() {
 	for _, v := range c.catalog.Versions {
-		w := v.Queue.Lane(queue.Live)
-		if why := c.waiting[w]; why != Filling && w.Len() > 0 && v.Menu != nil {
-			if lead, stack, finish := c.quickestWay(v); c.clock.Since(w.Accepted(0)).Seconds()+lead+stack+finish > w.Asked(0).Seconds() {
-				c.delays[v] = delay{why, c.clock.Now}
+		for _, w := range []*queue.Waiting{v.Queue.Tier(queue.InLine), v.Queue.Tier(queue.Live)} {
+			if why := c.waiting[w]; why != Filling && w.Len() > 0 && v.Menu != nil {
+				if lead, stack, finish := c.quickestWay(v); c.clock.Since(w.Accepted(0)).Seconds()+lead+stack+finish > w.Asked(0).Seconds() {
+					c.delays[v] = delay{why, c.clock.Now}
+				}
 			}
 		}
 	}
@@ -55,7 +57,7 @@ func (c *Batcher) WhyLate(v *catalog.Version, target time.Duration) string {
 		return "they wait for " + last.why.String() + ". It needs more sealers or quicker stores"
 	case c.clock.Since(last.at) < delayLasts:
 		return "they wait for " + last.why.String() + ". It needs more provers"
-	case !v.Queue.Light():
+	case target <= service.InLineWait && v.Queue.PartlyInLine(c.clock.Now):
 		return "its rows take too much of the cluster's time to go before other work. It needs more provers"
 	}
 	return steps + ", but these times vary too much. Look for stalls, and for other processes on the nodes' machines"

@@ -14,19 +14,19 @@ import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
-// mergeLengths moves each lane's requests to the next longer class that has an open batch, if they are better off there.
+// mergeLengths moves each tier's requests to the next longer class that has an open batch, if they are better off there.
 func (c *Batcher) mergeLengths() {
 	for _, version := range c.catalog.Versions {
 		if !version.IsLongest() || len(version.Lengths()) == 1 {
 			continue
 		}
-		for lane := range queue.Lanes {
+		for tier := range queue.Tiers {
 			var longer *catalog.Version
 			for _, v := range slices.Backward(version.Lengths()) {
-				switch waiting := v.Queue.Lane(lane).Len(); {
+				switch waiting := v.Queue.Tier(tier).Len(); {
 				case waiting == 0 || !v.Measured():
-				case longer != nil && c.gainsByJoining(pending{version: v, lane: lane}, pending{version: longer, lane: lane}):
-					c.requests.Move(c.clock.Now, v.Model, longer.Model, lane, waiting, time.Time{})
+				case longer != nil && c.gainsByJoining(pending{version: v, tier: tier}, pending{version: longer, tier: tier}):
+					c.requests.Move(c.clock.Now, v.Model, longer.Model, tier, waiting, time.Time{})
 				default:
 					longer = v
 				}
@@ -35,16 +35,16 @@ func (c *Batcher) mergeLengths() {
 	}
 }
 
-// gainsByJoining reports whether a lane's requests would cost less in a longer class's open batch, and leave it on time.
+// gainsByJoining reports whether a tier's requests would cost less in a longer class's open batch, and leave it on time.
 func (c *Batcher) gainsByJoining(short, long pending) bool {
 	own, other := short.waiting(), long.waiting()
 	joined, due := other.Len()+own.Len(), slices.MinFunc([]time.Time{own.Due(0), other.Due(0)}, time.Time.Compare)
 	left := min(due.Sub(c.clock.Now), c.clock.Deadline).Seconds()
-	if joined > long.menu().Bulk.Rows || own.InLine(0) != other.InLine(0) || long.menu().Cover(joined).Latency() > left && short.lane == queue.Live {
+	if joined > long.menu().Bulk.Rows || long.menu().Cover(joined).Latency() > left && short.tier <= queue.Live {
 		return false
 	}
 	// Those that are yet to come would share the short batch's fixed cost. It stays open for about half of the time that is left.
-	class := [queue.Lanes]service.Class{service.Live, service.Live, service.Standard, service.Bulk}[short.lane]
+	class := [queue.Tiers]service.Class{service.Live, service.Live, service.Live, service.Standard, service.Bulk}[short.tier]
 	expected := own.Len() + int(short.version.Queue.Rate(c.clock.Now, class)*max(0, left)/2)
 	expected = min(expected, short.menu().Bulk.Rows)
 	perRow := (long.menu().Share(joined) - long.menu().Share(other.Len())) / float64(own.Len())
@@ -56,12 +56,12 @@ func (c *Batcher) gainsByJoining(short, long pending) bool {
 func (c *Batcher) fillFromShorter(p pending, rows int, makespan float64) {
 	v := p.version
 	done := c.clock.Now.Add(clock.Duration(makespan))
-	if p.due.After(done) && p.lane != queue.Bulk {
+	if p.due.After(done) && p.tier != queue.Bulk {
 		done = p.due
 	}
 	for _, shorter := range slices.Backward(v.Lengths()[:slices.Index(v.Lengths(), v)]) {
-		for lane := p.lane; lane < queue.Lanes; lane++ {
-			c.requests.Move(c.clock.Now, shorter.Model, v.Model, lane, rows-v.Queue.From(c.from(p)), done)
+		for tier := p.tier; tier < p.tier.End(); tier++ {
+			c.requests.Move(c.clock.Now, shorter.Model, v.Model, tier, rows-v.Queue.From(c.from(p)), done)
 		}
 	}
 }

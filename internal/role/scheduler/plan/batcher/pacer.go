@@ -3,9 +3,9 @@ package batcher
 import (
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
 // passingShare is the fraction of the cluster's time that small batches may take in order to pass a flood. Any more would
@@ -26,11 +26,8 @@ func (c *Batcher) SetFrugal(frugal bool) { c.frugal = frugal }
 
 // pacerOf gives in-line batches pacers of their own, so that they never wait for the debts of dearer batches.
 func (c *Batcher) pacerOf(p pending) *pacer {
-	switch {
-	case c.joinsConvoy(p):
+	if p.tier == queue.InLine {
 		return &c.convoyPacer(p.version).pacer
-	case p.inLine:
-		return &c.inLinePacer
 	}
 	return &c.pacer
 }
@@ -38,30 +35,31 @@ func (c *Batcher) pacerOf(p pending) *pacer {
 // chargeFixed adds a batch that is closing to its pacer's debts.
 func (c *Batcher) chargeFixed(p pending, o overhead) {
 	share := c.fixedShare(p)
-	if c.joinsConvoy(p) {
-		o.provers, share = c.divideShare(p.version, o.provers, share)
+	if p.tier == queue.InLine {
+		o.provers, share = c.divideShare(p.version, o.provers*p.version.Menu.Steady.Pool.Shown(), share)
 	}
 	c.pacerOf(p).charge(c.clock.Now, c.clock.Target, o, share)
 }
 
 // fixedShare is the fraction of the provers' time that the fixed costs of in-line batches may take, or those of all other batches. A deadline
-// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late. A batch that is in line only because other work is behind
-// keeps to the same small share, or on a slow cluster that work would never catch up.
+// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late.
+// Those that have only the cluster's target grow as soon as that work is backed up, since no admin has chosen to pay for them.
 func (c *Batcher) fixedShare(p pending) float64 {
-	askedToBeInLine := c.wait(p) < c.clock.Target && c.wait(p) <= service.InLineWait
+	backlog := c.Outstanding()
+	passesBacklog := c.wait(p) >= c.clock.Target && backlog.Total-backlog.InLine > c.clock.Target.Seconds()
 	switch {
 	case c.frugal:
 		return frugalShare
-	case p.inLine && (c.pressed || !askedToBeInLine):
+	case p.tier == queue.InLine && (c.pressed || passesBacklog):
 		return passingShare
-	case c.joinsConvoy(p):
+	case p.tier == queue.InLine:
 		return capacity.ConvoyShare * p.version.Nearness()
 	}
-	return capacity.MaxFixedShare
+	return capacity.MaxFixedShare * (1 - c.InLineLoad())
 }
 
 // LiveIsATrickle reports whether live requests' rows take so little time that no bulk job needs them refused.
-func (c *Batcher) LiveIsATrickle() bool { return c.liveRows.At(c.clock.Now) < frugalShare/2 }
+func (c *Batcher) LiveIsATrickle() bool { return c.fraction(&c.liveRows) < frugalShare/2 }
 
 // An overhead is the seconds that a batch takes of the provers beyond its requests' rows, and of the sealers or the stores.
 type overhead struct{ provers, stores float64 }
@@ -70,13 +68,6 @@ type overhead struct{ provers, stores float64 }
 // allows no more, since their work delays every request after them.
 func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores bool) {
 	return c.provers.Sub(now) <= target/5, c.stores.Sub(now) <= target/5
-}
-
-// forgive drops as much of the provers' debt as keeps the next batch from closing.
-func (c *pacer) forgive(now time.Time, target time.Duration) {
-	if most := now.Add(target / 5); c.provers.After(most) {
-		c.provers = most
-	}
 }
 
 // nearlyAllows is more lenient, for the sake of a prover that would otherwise be idle.

@@ -48,8 +48,8 @@ func (c *Batcher) Waiting() (waits []Wait) {
 			counts[NoProver] += v.Queue.Open()
 			continue
 		}
-		for lane := range queue.Lanes {
-			counts[c.waiting[v.Queue.Lane(lane)]] += v.Queue.Lane(lane).Len()
+		for tier := range queue.Tiers {
+			counts[c.waiting[v.Queue.Tier(tier)]] += v.Queue.Tier(tier).Len()
 		}
 	}
 	for _, j := range c.requests.Jobs() {

@@ -3,18 +3,11 @@ package capacity
 import (
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
 )
 
 // ConvoyShare is the fraction of the provers' time that the fixed costs of convoys may take. It must not depend on other work, or
 // that work would lengthen the callers' wait. With the light versions' rows it leaves a fifth of the time to all other work.
 const ConvoyShare = 0.65
-
-// AffordsConvoys reports whether convoys may have stacks of their own. If the sealers or the stores can't take a stack in
-// every headway, a second stream of stacks would only wait for the first.
-func (m *Meter) AffordsConvoys() bool {
-	return m.Finishing(m.largest, 0)/MaxStoringShare <= timetable.MaxHeadway.Seconds()
-}
 
 // answerTime is the seconds in which a gateway and a client parse a request, and verify its result. The gateway must also hear of
 // the result and fetch it, which takes about as long as storing it did.
@@ -45,6 +38,9 @@ func (m *Meter) StackSteps(units int) (proving, finishing float64) {
 
 // ConvoyStored learns how long a convoy's stack took by the clock, against its StackTime when it had been proved.
 func (m *Meter) ConvoyStored(seconds, forecast float64) { m.convoyTimes.Add(seconds, forecast) }
+
+// Shown is the fraction of the provers' speeds that the Capacity counts on. A pool that has only had a light load has shown little.
+func (p *Pool) Shown() float64 { return min(1, p.Capacity/p.total) }
 
 // Shared is the seconds of the provers' time that a member of a convoy saves, because its narrow tasks run two at a time.
 func (f *Forecast) Shared() float64 {

@@ -53,7 +53,7 @@ func (c *Catalog) findQuiet() {
 		return rateOf(v, func(q *queue.Queue) float64 { return q.Rate(c.clock.Now, service.Live) })
 	}
 	punctual := func(q *queue.Queue) float64 {
-		if q.Lane(queue.Overflow).Len() > 0 {
+		if q.Tier(queue.Overflow).Len() > 0 {
 			return 0
 		}
 		return q.PunctualRate(c.clock.Now)

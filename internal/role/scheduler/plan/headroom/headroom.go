@@ -48,7 +48,7 @@ func (h *Headroom) Grant(gateways int) admission.Grant { return h.grant(gateways
 func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 	held, overhead := h.held()
 	g := admission.Grant{
-		Gateways: gateways, Terms: map[shape.Digest]admission.Terms{}, Held: held, InLineWait: h.batcher.InLineWait(),
+		Gateways: gateways, Terms: map[shape.Digest]admission.Terms{}, Held: held, InLine: h.laneRoom(),
 		Overflowing: h.requests.Overflowing(), OverflowingIn: map[shape.Digest]map[string]bool{},
 	}
 	used := usage{bytes: h.openBytes(), overhead: overhead, doubt: h.batcher.Doubt(), bulk: h.bulkSlack(forJob)}
@@ -61,13 +61,15 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 			used.dearest = max(used.dearest, v.Menu.Cover(1).Busy)
 		}
 	}
+	inLineWaits := h.inLineWaits()
 	for _, v := range h.catalog.Versions {
 		terms := h.terms(v, used, forJob)
+		terms.InLineWait = inLineWaits[v]
 		soon := func(prover *fleet.Prover) bool { return v.LoadableBy(prover) && !prover.Suspended(h.clock.Now) }
 		if v.Shape != nil && (terms.Price > 0 || !slices.ContainsFunc(h.fleet.Live(), soon) || h.catalog.WhyTooLarge(v) != "") {
 			g.Terms[v.Model] = terms
 		}
-		if over := h.requests.OverflowingIn(v.Queue); terms.Light > 0 && len(over) > 0 {
+		if over := h.requests.OverflowingIn(v.Queue); len(over) > 0 {
 			g.OverflowingIn[v.Model] = over
 		}
 	}
@@ -142,9 +144,9 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 		return t
 	}
 	backlog := h.batcher.Backlog(v)
-	// In-line requests wait only for each other. Admitting them makes no other work late, since they keep to a small share.
 	t.Light = v.Queue.LightRoom(h.clock.Now)
-	t.InLine = min(t.Light, memory, h.clock.Mark(clock.GrowthMark)-backlog.InLine-v.Menu.Quickest.Latency())
+	// In-line requests wait only for each other. Admitting them makes no other work late, since they keep to a small share.
+	t.RowPrice, t.InLine = h.rowPrice(v), min(memory, h.clock.Mark(clock.GrowthMark)-backlog.InLine-v.Menu.Quickest.Latency())
 	if !forJob && h.batcher.LiveIsATrickle() {
 		least := leastLoad(v, used) - backlog.Total
 		used.bulk.alone, used.bulk.aloneHeavy = max(used.bulk.alone, least), max(used.bulk.aloneHeavy, least)

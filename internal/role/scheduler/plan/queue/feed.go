@@ -52,7 +52,7 @@ func (t *Table) MaxLoneBytes() float64 { return min(1+t.moreMemory, 2) * (480 <<
 func (b budget) left() bool { return b.bytes > 0 && b.reads > 0 }
 
 const (
-	// maxReads bounds the small jobs that are loaded into one lane at once, and one tenant's reads in each budget.
+	// maxReads bounds the small jobs that are loaded into one tier at once, and one tenant's reads in each budget.
 	maxReads = 16
 	// A job draws on forUrgent only while it and the urgent jobs before it hold less than urgentBytes.
 	urgentBytes = 32 << 20
@@ -75,7 +75,7 @@ func (t *Table) SetUrgent(urgent func(*OpenJob) bool) {
 	moved := map[*Waiting]bool{}
 	for _, j := range t.jobs.list {
 		was := j.urgent
-		if j.urgent = j.Lane == Bulk && urgent(j); was || !j.urgent {
+		if j.urgent = j.Tier == Bulk && urgent(j); was || !j.urgent {
 			continue
 		}
 		place := t.jobs.next(j)
@@ -95,7 +95,7 @@ func (t *Table) SetUrgent(urgent func(*OpenJob) bool) {
 // next is the place of the next line of a job to be loaded.
 func (s *jobs) next(j *OpenJob) time.Time {
 	switch {
-	case j.Lane != Bulk:
+	case j.Tier != Bulk:
 		return j.Place
 	case j.urgent:
 		return j.Due.AddDate(100, 0, 0)
@@ -106,8 +106,8 @@ func (s *jobs) next(j *OpenJob) time.Time {
 // load gives a line its place. The time that a bulk line has waited so far says nothing of the cluster's health, so its age starts now.
 func (s *jobs) load(now time.Time, r *request) {
 	j := r.job
-	r.lane, r.Due, r.Expires, j.lines = j.Lane, s.next(j), min(r.Expires, j.Expires), append(j.lines, r)
-	if j.loaded++; j.Lane == Bulk {
+	r.tier, r.Due, r.Expires, j.lines = j.Tier, s.next(j), min(r.Expires, j.Expires), append(j.lines, r)
+	if j.loaded++; j.Tier == Bulk {
 		r.Accepted = now
 		s.served[j.Key.Tenant] += r.price
 	}
@@ -115,7 +115,7 @@ func (s *jobs) load(now time.Time, r *request) {
 
 func (j *OpenJob) lineBytes() int { return max(j.queue.bytes, j.InputBytes, MinRequestBytes) }
 
-func (l Lane) purpose() purpose {
+func (l Tier) purpose() purpose {
 	if l == Bulk {
 		return forBulk
 	}
@@ -133,7 +133,7 @@ type read struct {
 type supply struct {
 	left   [purposes]budget
 	urgent int // the bytes of urgent jobs' lines
-	// loading counts the lines that should soon join each lane. starved says that a job has gone without for lack of memory.
+	// loading counts the lines that should soon join each tier. starved says that a job has gone without for lack of memory.
 	loading map[*Waiting]int
 	starved bool
 	// reads counts each tenant's. The slow tenants have a read that hangs, and their next may too, so they go last.
@@ -149,7 +149,7 @@ func (s *supply) countLoaded(j *OpenJob) {
 	}
 	s.left[forFailing].bytes -= failing * j.lineBytes()
 	lines := j.loaded - failing
-	if s.left[j.Lane.purpose()].bytes -= lines * j.lineBytes(); j.urgent {
+	if s.left[j.Tier.purpose()].bytes -= lines * j.lineBytes(); j.urgent {
 		// One job's lines, which forBulk may have paid for, must not take all of it.
 		s.left[forUrgent].bytes -= min(lines*max(j.InputBytes, MinRequestBytes), urgentBytes)
 		s.urgent += lines * j.lineBytes()
@@ -165,7 +165,7 @@ func (s *supply) countRead(now time.Time, j *OpenJob, rows int) {
 	switch {
 	case p >= forFailing:
 	case now.Sub(j.read.began) < SlowRead:
-		s.loading[&j.queue.lanes[j.Lane]] += max(j.Unloaded, rows/maxReads)
+		s.loading[&j.queue.tiers[j.Tier]] += max(j.Unloaded, rows/maxReads)
 	default:
 		s.slow[j.Key.Tenant] = true
 	}
@@ -173,7 +173,7 @@ func (s *supply) countRead(now time.Time, j *OpenJob, rows int) {
 
 // purposeOf returns the budget of a job's next read, and whether that may begin.
 func (s *supply) purposeOf(j *OpenJob) (p purpose, ok bool) {
-	switch p = j.Lane.purpose(); {
+	switch p = j.Tier.purpose(); {
 	case j.failing:
 		p = forFailing
 	case j.urgent && j.ahead < urgentBytes && !s.left[p].left():
@@ -203,7 +203,7 @@ func (t *Table) Feeds(now time.Time, rows map[*Queue]int) (feeds []Feed) {
 		if j.unreadable {
 			wanted = 1
 		} else if !j.failing {
-			wanted = min(wanted, j.lacks-s.loading[&j.queue.lanes[j.Lane]])
+			wanted = min(wanted, j.lacks-s.loading[&j.queue.tiers[j.Tier]])
 		}
 		if wanted <= 0 {
 			continue
@@ -223,7 +223,7 @@ func (t *Table) Feeds(now time.Time, rows map[*Queue]int) (feeds []Feed) {
 	return feeds
 }
 
-// A hungryJob has lines to fail, or its lane lacks so many of a full batch.
+// A hungryJob has lines to fail, or its tier lacks so many of a full batch.
 type hungryJob struct {
 	*OpenJob
 	lacks int
@@ -236,10 +236,10 @@ func (s *jobs) hungry(rows map[*Queue]int, slow map[string]bool) (list []hungryJ
 		if j.Unloaded == 0 || j.read != nil || !j.reserved.IsZero() {
 			continue
 		}
-		h, lane := hungryJob{OpenJob: j}, &j.queue.lanes[j.Lane]
+		h, tier := hungryJob{OpenJob: j}, &j.queue.tiers[j.Tier]
 		if !j.failing {
-			if h.lacks = rows[j.queue] - lane.Len(); j.Lane != Bulk || j.urgent {
-				h.lacks = rows[j.queue] - lane.dueBy(s.next(j))
+			if h.lacks = rows[j.queue] - tier.Len(); j.Tier != Bulk || j.urgent {
+				h.lacks = rows[j.queue] - tier.dueBy(s.next(j))
 			}
 			if h.lacks <= 0 && !j.unreadable { // whose version may be loaded only once a read has succeeded
 				continue
@@ -257,12 +257,12 @@ func (s *jobs) hungry(rows map[*Queue]int, slow map[string]bool) (list []hungryJ
 	return list
 }
 
-// Loading reports whether lines are on their way to a lane, as of the last call of Feeds.
-func (t *Table) Loading(lane *Waiting) bool { return t.jobs.supply.loading[lane] > 0 }
+// Loading reports whether lines are on their way to a tier, as of the last call of Feeds.
+func (t *Table) Loading(tier *Waiting) bool { return t.jobs.supply.loading[tier] > 0 }
 
-// Roomy reports whether a third of the memory for a lane's lines is free, as of the last call of Feeds.
-func (t *Table) Roomy(lane Lane) bool {
-	return len(t.jobs.list) == 0 || t.jobs.supply.left[lane.purpose()].bytes > t.budgets()[lane.purpose()].bytes/3
+// Roomy reports whether a third of the memory for a tier's lines is free, as of the last call of Feeds.
+func (t *Table) Roomy(tier Tier) bool {
+	return len(t.jobs.list) == 0 || t.jobs.supply.left[tier.purpose()].bytes > t.budgets()[tier.purpose()].bytes/3
 }
 
 // Starved reports whether a job's lines were not loaded for lack of memory, at the last call of Feeds.
@@ -279,7 +279,7 @@ func (t *Table) Fed(now time.Time, job Job) {
 	}
 	j.read, j.lastRead, j.stuck = nil, j.read.began, job.Unloaded >= j.Unloaded
 	if j.stuck {
-		t.jobs.setUnreadable(j, now.Sub(j.stuckSince) >= unreadableAfter && (j.Lane == Bulk || now.After(j.Due)))
+		t.jobs.setUnreadable(j, now.Sub(j.stuckSince) >= unreadableAfter && (j.Tier == Bulk || now.After(j.Due)))
 	} else if j.unreadable {
 		// An outage may have ended, and the other jobs must have their room back before it is given away.
 		for _, other := range t.jobs.list {
@@ -291,8 +291,8 @@ func (t *Table) Fed(now time.Time, job Job) {
 
 // Unload gives the lines that wait in a queue back to their jobs, and returns them.
 func (t *Table) Unload(q *Queue) (keys []Key) {
-	for l := range Lanes {
-		for _, r := range q.lanes[l].requests {
+	for l := range Tiers {
+		for _, r := range q.tiers[l].requests {
 			if r.job != nil {
 				keys = append(keys, r.Key)
 				t.jobs.addUnloaded(r.job, 1)

@@ -11,7 +11,7 @@ import (
 
 func TestACancellationDoesNotWaitForTheLinesThatHaveStarted(t *testing.T) {
 	for _, started := range []bool{false, true} {
-		j := &OpenJob{Job: Job{Class: service.Bulk, Unloaded: 1, Cancelled: true}, Lane: Bulk, queue: new(Queue), loaded: budgets[forFailing].bytes / MinRequestBytes, failing: true}
+		j := &OpenJob{Job: Job{Class: service.Bulk, Unloaded: 1, Cancelled: true}, Tier: Bulk, queue: new(Queue), loaded: budgets[forFailing].bytes / MinRequestBytes, failing: true}
 		for range j.loaded {
 			if j.lines = append(j.lines, new(request)); started {
 				j.lines[len(j.lines)-1].group = new(Group)

@@ -26,8 +26,8 @@ type Job struct {
 // An OpenJob is a job that has lines with no outcome.
 type OpenJob struct {
 	Job
-	// Lane and Place are those of its lines. A bulk job has no place: each of its lines gets one as it is loaded.
-	Lane  Lane
+	// Tier and Place are those of its lines. A bulk job has no place: each of its lines gets one as it is loaded.
+	Tier  Tier
 	Place time.Time
 	// Pressing says that it is a bulk job which can wait no longer for its version to be loaded.
 	Pressing bool
@@ -107,7 +107,7 @@ func (t *Table) Jobs() []*OpenJob { return t.jobs.list }
 
 // BulkDueBy reports whether any bulk job is due by the given time.
 func (t *Table) BulkDueBy(by time.Time) bool {
-	i := slices.IndexFunc(t.jobs.list, func(j *OpenJob) bool { return j.Lane == Bulk && !j.unreadable })
+	i := slices.IndexFunc(t.jobs.list, func(j *OpenJob) bool { return j.Tier == Bulk && !j.unreadable })
 	return i >= 0 && !t.jobs.list[i].Due.After(by)
 }
 
@@ -116,9 +116,9 @@ func (t *Table) SetJob(job Job) (isNew bool) {
 	t.Release(job.Key)
 	j := t.jobs.byKey[job.Key]
 	if isNew = j == nil; isNew {
-		j = &OpenJob{Job: job, Lane: Bulk, queue: t.Queue(job.Model)}
+		j = &OpenJob{Job: job, Tier: Bulk, queue: t.Queue(job.Model)}
 		if j.Unloaded = 0; job.Class != service.Bulk {
-			j.Lane, j.Place = t.shares.place(job.Class, t.shares.tenants[job.Key.Tenant].work+j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
+			j.Tier, j.Place = t.shares.place(job.Class, t.shares.tenants[job.Key.Tenant].work+j.queue.price*float64(job.Unloaded), job.Accepted, job.Due)
 		} else if _, ok := t.jobs.served[job.Key.Tenant]; !ok {
 			t.jobs.served[job.Key.Tenant] = t.jobs.turn
 		}
@@ -173,7 +173,7 @@ func (s *jobs) drop(ended func(*OpenJob) bool) {
 	served := map[string]float64{}
 	s.list = slices.DeleteFunc(s.list, func(j *OpenJob) bool {
 		if !ended(j) {
-			if j.Lane == Bulk {
+			if j.Tier == Bulk {
 				served[j.Key.Tenant] = s.served[j.Key.Tenant]
 			}
 			return false

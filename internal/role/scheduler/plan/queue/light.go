@@ -15,9 +15,6 @@ import (
 // So a part of the cluster's time is set aside for the live requests of the cheapest versions. A version whose rows fit
 // into that part is light. What a tenant holds of other versions does not count against its requests for a light one.
 // Dearer work can't take the part away, since the versions are fitted into it in the order of their prices.
-//
-// A light version's requests are in line if they are due soon enough (see FindLight). Those never overflow, and go
-// before all other work.
 
 const (
 	// lightShare is the part of the cluster's time that the light versions' rows may take together. Work that admission
@@ -32,15 +29,13 @@ const (
 type lightness struct {
 	// live is what each tenant holds of the version's live work.
 	live holdings
-	// arrivals counts the lone live requests, in whichever lane.
+	// arrivals counts the lone live requests of the ordinary lane.
 	arrivals Rate
-	// inLane counts the open requests of the live lane. A new scheduler may find a whole flood there, long after its arrival.
-	inLane int
+	// inTier counts the open requests of the live tier. A new scheduler may find a whole flood there, long after its arrival.
+	inTier int
 	// allowance is the part of lightShare that cheaper versions have left.
 	allowance float64
 	light     bool
-	// inLineWait is what FindLight was last told.
-	inLineWait time.Duration
 }
 
 // spare is the part of the cluster's time that a version could still take and be light. It is negative if the version is not.
@@ -48,18 +43,17 @@ func (q *Queue) spare(now time.Time) float64 {
 	if q.price == 0 { // which is not known yet
 		return -1
 	}
-	return q.allowance - q.price*max(q.arrivals.At(now), float64(q.inLane)/lightPeriod.Seconds())
+	return q.allowance - q.price*max(q.arrivals.At(now), float64(q.inTier)/lightPeriod.Seconds())
 }
 
-// FindLight decides which versions are light, by their prices as last set. Their requests are in line if they are
-// due within inLineWait of their acceptance.
-func (t *Table) FindLight(now time.Time, inLineWait time.Duration) {
+// FindLight decides which versions are light, by their prices as last set.
+func (t *Table) FindLight(now time.Time) {
 	left := lightShare
 	for _, model := range slices.SortedFunc(maps.Keys(t.queues), func(a, b [32]byte) int {
 		return cmp.Or(cmp.Compare(t.queues[a].price, t.queues[b].price), bytes.Compare(a[:], b[:]))
 	}) {
 		q := t.queues[model]
-		q.allowance, q.inLineWait = left, inLineWait
+		q.allowance = left
 		if q.light = q.spare(now) >= 0; q.light {
 			left = q.spare(now)
 		}
@@ -72,19 +66,13 @@ func (q *Queue) arrive(now, accepted time.Time) {
 	q.light = q.light && q.spare(now) >= 0
 }
 
-// heldAgainst is the work that counts against a lone request's tenant, if the request is live and due after some wait.
-func (t *Table) heldAgainst(r *request, wait time.Duration) float64 {
-	switch q := r.queue; {
-	case !q.light:
-		return t.shares.tenants[r.Key.Tenant].work
-	case wait > q.inLineWait:
-		return q.live[r.Key.Tenant].work
+// heldAgainst is the work that counts against a lone request's tenant, if the request is live.
+func (t *Table) heldAgainst(r *request) float64 {
+	if r.queue.light {
+		return r.queue.live[r.Key.Tenant].work
 	}
-	return 0
+	return t.shares.tenants[r.Key.Tenant].work
 }
-
-// Light reports whether the version is light.
-func (q *Queue) Light() bool { return q.light }
 
 // LightRoom is the seconds of work that could come at once, and leave the version light.
 func (q *Queue) LightRoom(now time.Time) float64 {
@@ -94,23 +82,11 @@ func (q *Queue) LightRoom(now time.Time) float64 {
 	return max(0, q.spare(now)) * lightPeriod.Seconds()
 }
 
-func (r *request) inLine() bool {
-	return r.queue.light && r.lane == Live && r.job == nil && r.Due.Sub(r.Accepted) <= r.queue.inLineWait
-}
+// PartlyInLine reports whether over a hundredth of the version's lone live requests have lately come in the ordinary lane.
+func (q *Queue) PartlyInLine(now time.Time) bool { return 100*q.arrivals.At(now) > q.inLine.At(now) }
 
-// InLine reports whether a waiting request is in line.
-func (w *Waiting) InLine(i int) bool { return w.requests[i].inLine() }
+// InLinePeriod is the time over which InLineRate averages.
+const InLinePeriod = 5 * time.Second
 
-// InLine reports whether the first request of the live lane is in line.
-func (q *Queue) InLine() bool { return q.lanes[Live].Len() > 0 && q.lanes[Live].InLine(0) }
-
-// InLine reports whether the request for whose sake the group was taken is in line.
-func (g *Group) InLine() bool { return g.first.inLine() }
-
-// Place is where work stands in the order of proving: by its due time, but with in-line work before all other.
-func Place(due time.Time, inLine bool) time.Time {
-	if inLine {
-		return due.Add(-100 * 365 * 24 * time.Hour)
-	}
-	return due
-}
+// InLineRate is the requests that have lately joined the in-line lane in a second.
+func (q *Queue) InLineRate(now time.Time) float64 { return q.inLine.At(now) }

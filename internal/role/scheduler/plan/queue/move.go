@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// Move has up to n of the requests that wait in one version's lane wait in another's, which can prove them too. It passes over
+// Move has up to n of the requests that wait in one version's tier wait in another's, which can prove them too. It passes over
 // those that are due before some time. The requests keep their places in line, and count against their tenants as before.
-func (t *Table) Move(now time.Time, from, to [32]byte, lane Lane, n int, notBefore time.Time) {
-	w, moved := t.queues[from].Lane(lane), 0
+func (t *Table) Move(now time.Time, from, to [32]byte, tier Tier, n int, notBefore time.Time) {
+	w, moved := t.queues[from].Tier(tier), 0
 	for _, r := range w.requests {
 		if moved >= n {
 			break
@@ -19,11 +19,11 @@ func (t *Table) Move(now time.Time, from, to [32]byte, lane Lane, n int, notBefo
 		}
 	}
 	if moved > 0 {
-		t.queues[from].thin(lane)
+		t.queues[from].thin(tier)
 	}
 }
 
-// move leaves the request in its old lane's list too, until that is thinned.
+// move leaves the request in its old tier's list too, until that is thinned.
 func (t *Table) move(now time.Time, r *request, to [32]byte) {
 	count := func(n int) {
 		t.shares.count(r, n)
@@ -45,14 +45,14 @@ func (t *Table) Gather(now time.Time, keys []Key, from [][32]byte, to [32]byte) 
 		}
 	}
 	for _, model := range from {
-		for lane := range Lanes {
-			t.Queue(model).thin(lane)
+		for tier := range Tiers {
+			t.Queue(model).thin(tier)
 		}
 	}
 }
 
-// thin drops from a lane the requests that have moved to another queue.
-func (q *Queue) thin(lane Lane) {
-	w := q.Lane(lane)
+// thin drops from a tier the requests that have moved to another queue.
+func (q *Queue) thin(tier Tier) {
+	w := q.Tier(tier)
 	w.requests = slices.DeleteFunc(w.requests, func(r *request) bool { return r.queue != q })
 }

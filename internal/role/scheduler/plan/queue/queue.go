@@ -9,7 +9,7 @@ import (
 
 // A Queue is one version's requests that are in no batch yet.
 type Queue struct {
-	lanes [Lanes]Waiting
+	tiers [Tiers]Waiting
 	rates [service.Classes]Rate
 	// price is the seconds of the cluster's time that a request takes, and bytes its memory.
 	price float64
@@ -17,8 +17,8 @@ type Queue struct {
 	// unpriced says that some lone live request came before there was a price, and has none yet.
 	unpriced bool
 	lightness
-	// punctual counts the requests that join the live lane.
-	punctual Rate
+	// punctual counts the live requests that do not overflow, and inLine those of the in-line lane.
+	punctual, inLine Rate
 
 	// These count the version's open requests, waiting or not. held has no bulk ones, and lone no lines of jobs.
 	open [service.Classes]int
@@ -41,24 +41,24 @@ func (q *Queue) hold(tenant string, class service.Class, n int) {
 	}
 }
 
-// Lane returns the requests that wait in a lane.
-func (q *Queue) Lane(l Lane) *Waiting { return &q.lanes[l] }
+// Tier returns the requests that wait in a tier.
+func (q *Queue) Tier(l Tier) *Waiting { return &q.tiers[l] }
 
 // Len counts the waiting requests that have been loaded.
-func (q *Queue) Len() int { return q.From(Live) }
+func (q *Queue) Len() int { return q.From(InLine) + q.From(Live) }
 
-// From counts those of a lane and of the later ones.
-func (q *Queue) From(l Lane) (n int) {
-	for ; l < Lanes; l++ {
-		n += q.lanes[l].Len()
+// From counts those of a tier and of the later tiers of its lane.
+func (q *Queue) From(from Tier) (n int) {
+	for l := from; l < from.End(); l++ {
+		n += q.tiers[l].Len()
 	}
 	return n
 }
 
 // Due is the earliest due time in a queue that is not empty.
 func (q *Queue) Due() (due time.Time) {
-	for l := range Lanes {
-		if w := q.Lane(l); w.Len() > 0 && (due.IsZero() || w.Due(0).Before(due)) {
+	for l := range Tiers {
+		if w := q.Tier(l); w.Len() > 0 && (due.IsZero() || w.Due(0).Before(due)) {
 			due = w.Due(0)
 		}
 	}
@@ -91,13 +91,12 @@ func (q *Queue) PunctualRate(now time.Time) float64 { return q.punctual.At(now) 
 // A Group is requests that are proved together.
 type Group struct {
 	Keys []Key
-	// Oldest, Due, Class and Lane are those of the request for whose sake it was taken.
+	// Oldest, Due, Class and Tier are those of the request for whose sake it was taken.
 	Oldest, Due time.Time
 	Class       service.Class
-	Lane        Lane
+	Tier        Tier
 
 	queue   *Queue
-	first   *request
 	members []*request
 	needed  int
 }
@@ -105,35 +104,35 @@ type Group struct {
 // minLines is the fewest lines of jobs that fill a batch's padding. Their tenant must fetch a seal for each such run.
 const minLines = 128
 
-// Take groups up to n requests for the sake of a lane's first. It takes them from the lane from, which is no later
-// than that one, and then from the later ones.
-func (q *Queue) Take(lane, from Lane, n int) *Group {
-	first, members := q.lanes[lane].requests[0], make([]*request, 0, min(n, q.Len()))
-	for l := from; l < Lanes; l++ {
-		w := &q.lanes[l]
+// Take groups up to n requests for the sake of a tier's first. It takes them from the tier from, which is no later
+// than that one, and then from the later tiers of its lane.
+func (q *Queue) Take(tier, from Tier, n int) *Group {
+	first, members := q.tiers[tier].requests[0], make([]*request, 0, min(n, q.Len()))
+	for l := from; l < from.End(); l++ {
+		w := &q.tiers[l]
 		taken := min(n-len(members), w.Len())
-		if line := slices.IndexFunc(w.requests[:taken], func(r *request) bool { return r.job != nil }); l > lane && taken < min(minLines, w.Len()) && line >= 0 {
+		if line := slices.IndexFunc(w.requests[:taken], func(r *request) bool { return r.job != nil }); l > tier && taken < min(minLines, w.Len()) && line >= 0 {
 			taken = line
 		}
 		members = append(members, w.requests[:taken]...)
 		clear(w.requests[:taken])
-		w.requests, w.continues = w.requests[taken:], w.continues || l <= lane
+		w.requests, w.continues = w.requests[taken:], w.continues || l <= tier
 	}
 	return q.group(first, members)
 }
 
 func (q *Queue) group(first *request, members []*request) *Group {
 	g := &Group{
-		Keys: make([]Key, len(members)), Oldest: first.Accepted, Due: first.Due, Class: first.lane.class(),
-		queue: q, first: first, Lane: first.lane, members: members, needed: len(members),
+		Keys: make([]Key, len(members)), Oldest: first.Accepted, Due: first.Due, Class: first.tier.class(),
+		queue: q, Tier: first.tier, members: members, needed: len(members),
 	}
 	for i, r := range members {
 		r.group, g.Keys[i] = g, r.Key
-		if w := &q.lanes[r.lane]; r.Accepted.After(w.taken) {
+		if w := &q.tiers[r.tier]; r.Accepted.After(w.taken) {
 			w.taken = r.Accepted
 		}
 	}
-	q.lanes[g.Lane].groups++
+	q.tiers[g.Tier].groups++
 	return g
 }
 
@@ -156,11 +155,11 @@ func (g *Group) Disband() {
 			r.group, w.requests = nil, append(w.requests, r)
 		}
 	}
-	for l := range Lanes {
-		g.queue.lanes[l].sort()
+	for l := range Tiers {
+		g.queue.tiers[l].sort()
 	}
 	g.needed = 0
 }
 
 // End says that the group has been proved or given up.
-func (g *Group) End() { g.queue.lanes[g.Lane].groups-- }
+func (g *Group) End() { g.queue.tiers[g.Tier].groups-- }

@@ -62,13 +62,13 @@ type shares struct {
 }
 
 func (s *shares) count(r *request, n int) {
-	if r.Class != service.Live {
+	if r.Class != service.Live || r.tier == InLine {
 		return
 	}
-	if r.lane == Overflow {
+	if r.tier == Overflow {
 		s.overflowed += n
 	} else {
-		r.queue.inLane += n
+		r.queue.inTier += n
 	}
 	s.tenants.add(r.Key.Tenant, n, r.price)
 	r.queue.live.add(r.Key.Tenant, n, r.price)
@@ -86,7 +86,7 @@ func (t *Table) Share(waits Waits) {
 		left, held = left-held[0], held[1:]
 	}
 	t.shares.waits, t.shares.level = waits, left/float64(max(1, len(held)))
-	// Two lanes need two batches, which is a waste if neither can pass the other. But a flood must not pass itself.
+	// Two tiers need two batches, which is a waste if neither can pass the other. But a flood must not pass itself.
 	if waits.Longest.Seconds() <= 2*waits.Budget && t.shares.overflowed == 0 {
 		t.shares.level = math.Inf(1)
 	}
@@ -101,9 +101,9 @@ func (t *Table) Overflowing() map[string]bool { return t.shares.tenants.over(t.s
 // OverflowingIn lists the tenants that are over their share by what they hold of one version alone.
 func (t *Table) OverflowingIn(q *Queue) map[string]bool { return q.live.over(t.shares.level) }
 
-// place returns the lane and the due time of some live or standard work, which asks to be due at the given time.
+// place returns the tier and the due time of some live or standard work, which asks to be due at the given time.
 // Live work overflows if held, the work that counts against its tenant, is over the tenant's share.
-func (s *shares) place(class service.Class, held float64, accepted, due time.Time) (Lane, time.Time) {
+func (s *shares) place(class service.Class, held float64, accepted, due time.Time) (Tier, time.Time) {
 	end := accepted.Add(max(s.waits.Longest, min(s.end.Sub(accepted), s.waits.Most)))
 	switch {
 	case class != service.Live:

@@ -19,6 +19,8 @@ type Request struct {
 	Key   Key
 	Model [32]byte
 	Class service.Class
+	// Lane is the lane that admission gave the request.
+	Lane service.Lane
 	// Job is the name of the job that it is a line of, or empty.
 	Job           string
 	Accepted, Due time.Time
@@ -30,7 +32,7 @@ type Request struct {
 type request struct {
 	Request
 	queue *Queue
-	lane  Lane
+	tier  Tier
 	price float64
 	asked time.Duration
 	job   *OpenJob // nil if it is lone
@@ -38,7 +40,7 @@ type request struct {
 	gone  bool     // decided, or on its way to failing
 }
 
-func (r *request) waiting() *Waiting { return &r.queue.lanes[r.lane] }
+func (r *request) waiting() *Waiting { return &r.queue.tiers[r.tier] }
 
 // A Decided request has its outcome. Asked is the wait that it came with.
 type Decided struct {
@@ -73,7 +75,9 @@ func (t *Table) Len() int { return len(t.open) + t.jobs.unloaded }
 // Queue returns a version's queue.
 func (t *Table) Queue(model [32]byte) *Queue {
 	if t.queues[model] == nil {
-		t.queues[model] = &Queue{held: map[string]int{}, lightness: lightness{live: holdings{}, arrivals: Rate{Period: lightPeriod}}}
+		t.queues[model] = &Queue{
+			held: map[string]int{}, inLine: Rate{Period: InLinePeriod}, lightness: lightness{live: holdings{}, arrivals: Rate{Period: lightPeriod}},
+		}
 	}
 	return t.queues[model]
 }
@@ -94,11 +98,7 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 	if r.job != nil {
 		t.jobs.load(now, r)
 	} else {
-		if r.Class == service.Live {
-			q.arrive(now, r.Accepted)
-			q.unpriced = q.unpriced || q.price == 0
-		}
-		r.lane, r.Due = t.shares.place(r.Class, t.heldAgainst(r, wait), r.Accepted, r.Accepted.Add(wait))
+		t.placeLone(now, r, wait)
 		t.arrivals = append(t.arrivals, r)
 		q.lone++
 	}
@@ -106,10 +106,25 @@ func (t *Table) Add(now time.Time, accepted Request, wait time.Duration) {
 	t.shares.count(r, 1)
 	q.hold(r.Key.Tenant, r.Class, 1)
 	q.rates[r.Class].Add(r.Accepted, 1)
-	if r.lane == Live {
+	if r.tier <= Live {
 		q.punctual.Add(r.Accepted, 1)
 	}
 	r.waiting().add(now, r)
+}
+
+// placeLone gives a lone request its tier and its due time.
+func (t *Table) placeLone(now time.Time, r *request, wait time.Duration) {
+	q, due := r.queue, r.Accepted.Add(wait)
+	if r.Lane == service.InLine {
+		q.inLine.Add(r.Accepted, 1)
+		r.tier, r.Due = InLine, due
+		return
+	}
+	if r.Class == service.Live {
+		q.arrive(now, r.Accepted)
+		q.unpriced = q.unpriced || q.price == 0
+	}
+	r.tier, r.Due = t.shares.place(r.Class, t.heldAgainst(r), r.Accepted, due)
 }
 
 // Decide removes requests that have their outcomes, and returns those that were open.
@@ -167,8 +182,8 @@ func (t *Table) Regroup(model [32]byte, keys []Key) *Group {
 	}
 	q := t.queues[model]
 	g := q.group(members[0], members)
-	for l := range Lanes {
-		q.lanes[l].thin()
+	for l := range Tiers {
+		q.tiers[l].thin()
 	}
 	return g
 }

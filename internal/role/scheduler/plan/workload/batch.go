@@ -32,7 +32,7 @@ type Batch struct {
 	// Due is when its most urgent request should have its result, and so its place in line. Service is that request's class.
 	Due     time.Time
 	Service service.Class
-	// InLine says that the batch goes before those that are not in line, whenever they are due. See goesFirst.
+	// InLine says that the batch's requests are of the in-line lane.
 	InLine bool
 	// Convoy is nil unless the batch closed with one.
 	Convoy *Convoy
@@ -80,14 +80,11 @@ func (b *Batch) Task(t shape.Task) *Task {
 	return b.Nodes[t.Index]
 }
 
-// Place is where the batch stands in the order of proving.
-func (b *Batch) Place() time.Time { return queue.Place(b.Due, b.InLine) }
-
 // LastJoin is the task that is done in a stack.
 func (b *Batch) LastJoin() *Task { return b.Nodes[len(b.Nodes)-1] }
 
 // Patient reports whether the batch is of standard or bulk work. A flood's or a trial is not, though it waits as long.
-func (b *Batch) Patient() bool { return b.members != nil && b.members.Lane >= queue.Standard }
+func (b *Batch) Patient() bool { return b.members != nil && b.members.Tier >= queue.Standard }
 
 // Overrun is how long a batch that nothing has passed has outlasted its forecast.
 func (b *Batch) Overrun(now time.Time) time.Duration {
@@ -120,12 +117,14 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	if b.Service == service.Live {
 		w.live.Add(w.clock.Now, float64(b.Requests))
 	}
-	b.Before = w.BacklogBefore(b.Place())
+	b.Before = w.BacklogBefore(w.PlaceOf(b))
 	b.Left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
 	if hasRoom {
 		w.planPipeline(b, f)
 	}
-	w.out.Emit(command.Open{Batch: b.Batch, Record: w.isWorthRecording(b)})
+	// The next scheduler does not go on with in-line batches. Each version has two or three, which are small, so it would pay for
+	// several stacks and seals just when it has a backlog. Their requests cost less, and end sooner, in the backlog's own batches.
+	w.out.Emit(command.Open{Batch: b.Batch, Record: !b.InLine})
 	return b
 }
 
@@ -176,7 +175,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 		keys, requests, oldest = members.Keys, len(members.Keys), members.Oldest
 	}
 	lane := service.Ordinary
-	if members != nil && members.InLine() {
+	if members != nil && members.Tier == queue.InLine {
 		lane = service.InLine
 	}
 	chunks, whole := v.Shape.Chunks(requests, c.Rows), !keepUntil.IsZero()
@@ -192,7 +191,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	}
 	b.Due, b.Service = w.catalog.EndOfLine(), service.Standard
 	if members != nil {
-		b.Due, b.Service, b.InLine = members.Due, members.Class, members.InLine()
+		b.Due, b.Service, b.InLine = members.Due, members.Class, members.Tier == queue.InLine
 	}
 	b.Ledger = dispute.NewLedger(c.Cut, len(b.Chunks))
 	for i, chunk := range b.Chunks {
@@ -209,26 +208,6 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	w.Batches = append(w.Batches, b)
 	w.sort()
 	return b
-}
-
-// FindInLine brings the batches' order up to date with the versions that are light.
-func (w *Workload) FindInLine() {
-	for _, b := range w.Batches {
-		b.InLine = w.goesFirst(b)
-	}
-	w.sort()
-}
-
-func (w *Workload) sort() {
-	slices.SortStableFunc(w.Batches, func(a, b *Batch) int {
-		switch {
-		case a.Passed == b.Passed:
-			return a.Place().Compare(b.Place())
-		case a.Passed:
-			return 1
-		}
-		return -1
-	})
 }
 
 // Restart forgets all earlier attempts at the batch's nodes, once its forward pass has been replaced.

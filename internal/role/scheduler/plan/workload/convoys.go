@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 )
@@ -18,22 +17,6 @@ type Convoy struct {
 // Join makes a batch that has just closed a member of a convoy. lead is the forecast seconds until it is ready for the stack.
 func (w *Workload) Join(b *Batch, c *Convoy, lead float64, narrow bool) {
 	b.Convoy, b.lead, b.narrow = c, lead, narrow
-	b.InLine = w.goesFirst(b)
-	w.sort()
-}
-
-// A member is brief if its lead is at most briefLead of its wait.
-const briefLead = 1.0 / 3
-
-// goesFirst reports whether a batch is in line. A brief member of a convoy is, even if its version is not light. It has closed at the last moment, so
-// any pause would make it late, and the rest of its convoy too. A version that is not light joins convoys only while other work has time.
-func (w *Workload) goesFirst(b *Batch) bool {
-	if b.members == nil {
-		return false
-	}
-	wait := b.Due.Sub(b.Oldest)
-	brief := b.Convoy != nil && b.lead <= briefLead*wait.Seconds()
-	return b.members.InLine() || brief && wait < w.clock.Target
 }
 
 // Narrow reports whether a task needs only half the cores of a usual one.
@@ -70,13 +53,4 @@ func (w *Workload) timeConvoy(s *Stack) {
 		}
 	}
 	s.forecast = w.meter.StackTime(s.size)
-}
-
-// isWorthRecording reports whether the next scheduler should go on with a batch. Suppose that it went on with the in-line batches. Each
-// version has two or three, which are small, so it would pay for several stacks and seals just when it has a backlog. Their requests
-// cost less, and end sooner, in the backlog's own batches.
-func (w *Workload) isWorthRecording(b *Batch) bool {
-	wait := b.Due.Sub(b.Oldest)
-	inLine := b.Service == service.Live && wait <= service.InLineWait && wait < w.clock.Target
-	return !inLine
 }

@@ -82,8 +82,8 @@ func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []by
 		if b == nil {
 			continue
 		}
-		if stack.Due.IsZero() || b.Place().Before(stack.Due) {
-			stack.Due = b.Place()
+		if stack.Due.IsZero() || b.Due.Before(stack.Due) {
+			stack.Due = b.Due
 		}
 		stack.Batches = append(stack.Batches, command.Proved{
 			Batch: m.Batch, Pass: m.Pass, Place: place, Took: w.clock.Since(b.closed), Forecast: b.forecast,

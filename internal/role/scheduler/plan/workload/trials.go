@@ -52,8 +52,8 @@ func (w *Workload) Defers(b *Batch) bool {
 // room for the trial, and those are batched only as the provers come to need them.
 func (w *Workload) queuedBefore(trial *Batch) bool {
 	return slices.ContainsFunc(w.catalog.Versions, func(v *catalog.Version) bool {
-		return v.Menu != nil && slices.ContainsFunc([]queue.Lane{queue.Live, queue.Overflow}, func(lane queue.Lane) bool {
-			q := v.Queue.Lane(lane)
+		return v.Menu != nil && slices.ContainsFunc([]queue.Tier{queue.InLine, queue.Live, queue.Overflow}, func(tier queue.Tier) bool {
+			q := v.Queue.Tier(tier)
 			return q.Len() > 0 && q.Accepted(0).Before(trial.Oldest) && w.clock.Since(q.Accepted(0)) >= w.clock.Target
 		})
 	})

@@ -34,6 +34,8 @@ type Workload struct {
 	catalog *catalog.Catalog
 
 	hashed keysByProver
+	// postponed is what Postpone last said.
+	postponed time.Duration
 	// No batch that closes before pipelinesFrom is pipelined.
 	pipelinesFrom time.Time
 	// The batches that have lately closed had so many predicted core-seconds, with and without the bulk ones. The live ones had so many requests.
@@ -129,9 +131,9 @@ func (w *Workload) MeasureBacklog() (seconds, done float64) {
 }
 
 // BacklogBefore is the seconds that the provers need for the closed batches that stand no later than the given place.
-func (w *Workload) BacklogBefore(place time.Time) (seconds float64) {
+func (w *Workload) BacklogBefore(place Place) (seconds float64) {
 	for _, b := range w.Batches {
-		if !b.Place().After(place) {
+		if w.PlaceOf(b).Compare(place) <= 0 {
 			seconds += b.Left
 		}
 	}

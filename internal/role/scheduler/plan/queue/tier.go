@@ -8,26 +8,36 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
-// A Lane is the part of a queue whose requests are batched alike. Urgent requests need small batches, and the rest are
-// cheaper in large ones, so a batch is made for one lane. The later lanes only fill its padding.
-type Lane int
+// A Tier is the part of a queue whose requests are batched alike. Urgent requests need small batches, and the rest are
+// cheaper in large ones, so a batch is made for one tier. The later tiers only fill its padding.
+type Tier int
 
 const (
-	Live Lane = iota
+	// InLine has the requests of the in-line lane. They share no batch with those of the other tiers, which are the ordinary lane's.
+	InLine Tier = iota
+	Live
 	// Overflow has the live requests of tenants that are over their share (see Table.Share).
 	Overflow
 	Standard
 	Bulk
-	// Lanes is their number.
-	Lanes
+	// Tiers is their number.
+	Tiers
 )
 
-// class is how urgent the lane's batches are.
-func (l Lane) class() service.Class {
-	return [Lanes]service.Class{service.Live, service.Standard, service.Standard, service.Bulk}[l]
+// class is how urgent the tier's batches are.
+func (t Tier) class() service.Class {
+	return [Tiers]service.Class{service.Live, service.Live, service.Standard, service.Standard, service.Bulk}[t]
 }
 
-// Waiting is one lane of one version's queue, by due time.
+// End is the tier after the last one whose requests may share a batch with this tier's.
+func (t Tier) End() Tier {
+	if t == InLine {
+		return Live
+	}
+	return Tiers
+}
+
+// Waiting is one tier of one version's queue, by due time.
 type Waiting struct {
 	requests []*request
 	groups   int // that are being proved
@@ -47,7 +57,7 @@ func (w *Waiting) add(now time.Time, r *request) {
 		i = w.dueBy(r.Due)
 	}
 	// Live requests that could have waited longer go along with a younger one, since they would share its batch in any case.
-	for ; i < len(w.requests) && r.lane == Live && !w.Accepted(i).After(r.Accepted); i++ {
+	for ; i < len(w.requests) && r.tier <= Live && !w.Accepted(i).After(r.Accepted); i++ {
 		w.requests[i].Due = r.Due
 	}
 	w.requests, w.heard = slices.Insert(w.requests, i, r), now

@@ -1,0 +1,76 @@
+package headroom
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
+)
+
+// rowShare is the part of the provers' time that the lane's rows may take. Work that admission has planned to end by
+// clock.LateMark is still on time if it loses that part.
+const rowShare = 1 - clock.LateMark
+
+// rowPrice is the seconds of the whole fleet's time that one in-line request takes. It goes by the provers' speeds, and not
+// by the throughput that they have shown, or a cold cluster would have little room.
+func (h *Headroom) rowPrice(v *catalog.Version) float64 {
+	return v.Menu.Price() * v.Menu.Steady.Pool.Shown() * h.catalog.Fleet().Overlap(v.Team)
+}
+
+// laneRoom is the work of rows that could come at once, and leave the lane within rowShare.
+func (h *Headroom) laneRoom() admission.LaneRoom {
+	load, versions := 0.0, 1.0
+	for _, v := range h.catalog.Versions {
+		if rate := v.Queue.InLineRate(h.clock.Now); v.Menu != nil && rate*queue.InLinePeriod.Seconds() >= 1 {
+			load, versions = load+rate*h.rowPrice(v), versions+1
+		}
+	}
+	period := queue.InLinePeriod.Seconds()
+	return admission.LaneRoom{Free: (rowShare - load) * period, Fair: rowShare / versions * period}
+}
+
+// If the cluster can't afford small batches for all its versions, the cheapest may have cheapestShare of its time.
+const cheapestShare = 0.1
+
+// inLineWaits has, for each version, the longest wait that a request may ask for and be in line.
+//
+// In-line work has small batches and stacks of its own. An admin who gives one name a short target has chosen to pay for those. But
+// suppose that the whole cluster has a target of 1 s, and serves forty versions on a few cores. Their fixed costs would take all the
+// provers' time, and no call would be the quicker for it. So the cluster's own target puts only the versions in line that it affords.
+//
+// Suppose also that a zone is lost beside a flood. The provers that are left come to the flood only after it is due, and live
+// requests, which are due later, would wait for all of it. So while a flood is behind, any target of the cluster counts as short.
+func (h *Headroom) inLineWaits() map[*catalog.Version]time.Duration {
+	named, afforded := min(service.InLineWait, h.clock.Target-time.Nanosecond), service.InLineWait
+	if h.batcher.FloodIsBehind() {
+		afforded = max(afforded, h.clock.Target)
+	}
+	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return v.Menu == nil })
+	slices.SortStableFunc(versions, func(a, b *catalog.Version) int { return cmp.Compare(a.Menu.Cover(1).Fixed, b.Menu.Cover(1).Fixed) })
+	waits, all, left := map[*catalog.Version]time.Duration{}, 0.0, cheapestShare
+	for _, v := range versions {
+		all += h.liveLoad(v)
+	}
+	for _, v := range versions {
+		waits[v] = named
+		left -= h.liveLoad(v)
+		fits, givesWay := left >= 0 || all < capacity.MaxFixedShare, h.catalog.Wait(v, h.clock.Target) > h.clock.Target
+		if fits && !givesWay {
+			waits[v] = afforded
+		}
+	}
+	return waits
+}
+
+// liveLoad is the part of the provers' time that a version's live work would take, if it closed a batch twice in each target.
+// Its rows weigh so much that they fit rowShare if the load fits MaxFixedShare. A version that was split between the lanes would pay for two batches.
+func (h *Headroom) liveLoad(v *catalog.Version) float64 {
+	f, rate := v.Menu.Cover(1), v.Queue.PunctualRate(h.clock.Now)
+	return max(0, f.Fixed-f.Shared())*f.Pool.Shown()/(h.clock.Target.Seconds()/2+1/rate) + rate*h.rowPrice(v)*capacity.MaxFixedShare/rowShare
+}
