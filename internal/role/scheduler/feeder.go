@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +26,10 @@ type feeder struct {
 	library  *library
 	requests map[queue.Key]*store.Request // the term's, to which it adds the lines that it has loaded
 
-	jobs  map[queue.Key]*job
-	lines int // in requests
+	jobs map[queue.Key]*job
+	// numbered has the same jobs by their numbers, by which the stores say that they have ended.
+	numbered map[uint64]*job
+	lines    int // in requests
 }
 
 // A job is an open one, and what has been loaded of it.
@@ -76,7 +79,10 @@ func (f *feeder) hear(change store.Change) {
 				f.resign(errBehind)
 				return
 			}
-			j.JobStatus = status
+			if f.numbered[j.Number] == j { // a go-on may have given the job another number
+				delete(f.numbered, j.Number)
+			}
+			j.JobStatus, f.numbered[status.Number] = status, j
 			decided = j.takeOut(decided, func(r *store.Request) bool { return j.Decided(r.Line) })
 			p.SetJob(now, f.describe(j))
 		}
@@ -86,6 +92,7 @@ func (f *feeder) hear(change store.Change) {
 			decided = j.takeOut(decided, func(*store.Request) bool { return true })
 			p.SetJob(now, j.planned)
 			delete(f.jobs, j.planned.Key)
+			delete(f.numbered, j.Number)
 		}
 	})
 	inSteps(f.step, decided, requestsPerStep, func(p *plan.Planner, now time.Time, keys []queue.Key) {
@@ -96,9 +103,15 @@ func (f *feeder) hear(change store.Change) {
 
 // ended lists the jobs that a change shows to have ended. It needs no lock, since only hear adds, changes or deletes a job's status.
 func (f *feeder) ended(change store.Change) (ended []*job) {
-	slices.Sort(change.Jobs.Open)
-	for _, j := range f.jobs {
-		if _, open := slices.BinarySearch(change.Jobs.Open, j.Number); !open {
+	if change.Reset {
+		unlisted := maps.Clone(f.jobs)
+		for _, status := range change.Jobs.Changed {
+			delete(unlisted, planKey(status.Key))
+		}
+		return slices.Collect(maps.Values(unlisted))
+	}
+	for _, number := range change.Jobs.Ended {
+		if j := f.numbered[number]; j != nil {
 			ended = append(ended, j)
 		}
 	}

@@ -103,7 +103,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64, served *atomic.Int
 	}
 	t.gate = newGate(t.mux, c.Node.ReplicaLimit(), c.metrics.dropped, t.laneOf)
 	t.library = &library{tenure: shared, step: t.step, stepInLine: t.stepInLine, measurements: t.measurements, files: modelfile.NewReader(c.Store), memos: newMemos(), versions: map[shape.Digest]*version{}, queues: map[shape.Digest]*lengthClass{}}
-	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}}
+	t.feeder = &feeder{tenure: shared, step: t.step, library: t.library, requests: t.requests, jobs: map[queue.Key]*job{}, numbered: map[uint64]*job{}}
 	t.referee = &referee{tenure: shared, step: t.step, inFlight: t.inFlight, turn: make(chan struct{}, 1)}
 	remote.GrantCall.Handle(t.mux, t.grant)
 	remote.JobCall.Handle(t.mux, t.admitJob)

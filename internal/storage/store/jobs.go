@@ -198,6 +198,7 @@ func (j *Job) Bytes() (bytes int64) {
 type JobNews struct {
 	// Changed are the open jobs that have been accepted, or cancelled, or have had lines decided. A Reset has them all.
 	Changed []JobStatus
-	// Open has the Number of every open job.
-	Open []uint64
+	// Ended has the Number of each job that has ceased to be open. Some may have come and gone without being Changed.
+	// A new job of the same name may be among the Changed. A Reset has none.
+	Ended []uint64
 }

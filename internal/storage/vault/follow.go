@@ -123,7 +123,6 @@ func (f *follower) showJobs(ctx context.Context, news *store.JobNews) error {
 		}
 	}
 	news.Changed = slices.DeleteFunc(news.Changed, func(job store.JobStatus) bool { return f.erasedJobs[job.Number] })
-	news.Open = slices.DeleteFunc(news.Open, func(number uint64) bool { return f.erasedJobs[number] })
 	return nil
 }
 

@@ -206,7 +206,7 @@ func (v *Vault) survey(ctx context.Context) (held survey, _ error) {
 		return held, err
 	}
 	held.open, held.encrypted = len(open.Accepted) > 0, slices.ContainsFunc(open.Accepted, func(r store.Request) bool { return r.Ciphertext != nil })
-	held.encrypted = held.encrypted || open.Jobs != nil && len(open.Jobs.Open) > 0
+	held.encrypted = held.encrypted || open.Jobs != nil && len(open.Jobs.Changed) > 0
 	head, err := v.Head(ctx) // after the listing, so that a request which was decided meanwhile is seen
 	if err != nil || head == 0 {
 		return held, err

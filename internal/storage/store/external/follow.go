@@ -31,18 +31,29 @@ type cursor struct {
 // A page is some of the changes after a cursor.
 type page struct {
 	store.Change
-	next cursor
-	more bool // there are further requests already
+	// openJobs has the numbers of all, if the page has news of jobs. The row of a job that has ended may be gone.
+	openJobs []uint64
+	next     cursor
+	more     bool // there are further requests already
 }
 
 func (s *requests) Follow(ctx context.Context, f func(store.Change)) error {
 	var at cursor
 	var change store.Change
+	var openJobs []uint64
 	for {
 		asked := time.Now()
 		p, err := s.page(ctx, at)
 		if err != nil {
 			return err
+		}
+		if p.Jobs != nil {
+			slices.Sort(p.openJobs)
+			isOpen := func(number uint64) bool { _, open := slices.BinarySearch(p.openJobs, number); return open }
+			if !p.Reset {
+				p.Jobs.Ended = slices.DeleteFunc(openJobs, isOpen)
+			}
+			openJobs = p.openJobs
 		}
 		if at.listing && !p.Reset {
 			change.Accepted = append(change.Accepted, p.Accepted...)
@@ -76,7 +87,7 @@ func (s *requests) page(ctx context.Context, at cursor) (*page, error) {
 	}
 	var jobs store.JobNews
 	if !at.listing {
-		reads = append(reads, readJobNews(&jobs, at.jobs)...)
+		reads = append(reads, readJobNews(&jobs, &p.openJobs, at.jobs)...)
 	}
 	var now state
 	if err := s.look(ctx, func(t *txn) { now = t.state }, reads...); err != nil {

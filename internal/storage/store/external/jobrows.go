@@ -132,12 +132,12 @@ func (l *lineJobs) cancelledIn(segment *store.Segment) []store.Key {
 	return slices.DeleteFunc(store.JobKeys(segment.Outcomes), func(key store.Key) bool { return l.known[key] == nil || !l.known[key].Cancelled })
 }
 
-// readJobNews reads what has changed since the state's Jobs had some value.
-func readJobNews(into *store.JobNews, since uint64) []read {
+// readJobNews reads what has changed since the state's Jobs had some value, and then the numbers of all the open jobs.
+func readJobNews(into *store.JobNews, open *[]uint64, since uint64) []read {
 	const changed = `open AND (SELECT (record->>'Jobs')::bigint FROM state) > $1`
 	return []read{
 		readRecords(&into.Changed, `SELECT record FROM jobs WHERE revision > $1 AND `+changed, since),
-		readValue(&into.Open, `SELECT ARRAY(SELECT number FROM jobs WHERE `+changed+`)`, since),
+		readValue(open, `SELECT ARRAY(SELECT number FROM jobs WHERE `+changed+`)`, since),
 	}
 }
 

@@ -160,11 +160,11 @@ func aFollowerHearsOfJobs(ctx context.Context, t *testing.T, connect Connect) {
 		}
 	}
 	anyChange := func(n store.JobNews) bool { return len(n.Changed) > 0 }
-	if n := next("the listing", anyChange); n.Changed[0].Key != early.Key || !slices.Equal(n.Open, []uint64{early.Number}) {
+	if n := next("the listing", anyChange); len(n.Changed) != 1 || n.Changed[0].Key != early.Key || len(n.Ended) > 0 {
 		t.Errorf("the listing: %+v", n)
 	}
 	late := must(s.AcceptJob(ctx, Upload(ctx, s, "late", v, 1), v))
-	if n := next("a new job", anyChange); len(n.Changed) != 1 || n.Changed[0].Key != late.Key || len(n.Open) != 2 {
+	if n := next("a new job", anyChange); len(n.Changed) != 1 || n.Changed[0].Key != late.Key || len(n.Ended) > 0 {
 		t.Errorf("a new job: %+v", n)
 	}
 	must(s.CancelJob(ctx, late.Key, late.Accepted))
@@ -176,7 +176,7 @@ func aFollowerHearsOfJobs(ctx context.Context, t *testing.T, connect Connect) {
 		t.Errorf("a line: %+v", n)
 	}
 	must(s.Finish(ctx, Lines(early.Job, 1)))
-	next("a job's end", func(n store.JobNews) bool { return slices.Equal(n.Open, []uint64{late.Number}) })
+	next("a job's end", func(n store.JobNews) bool { return slices.Equal(n.Ended, []uint64{early.Number}) })
 }
 
 func openJobsAreBoundedAndListed(ctx context.Context, t *testing.T, connect Connect) {

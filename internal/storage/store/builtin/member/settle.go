@@ -158,17 +158,21 @@ func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last st
 	return m.raiseHead(ctx, v, last)
 }
 
-// feedSyncer tells the syncer of every new segment and file.
+// feedSyncer tells the syncer of every new segment, model file and keyring. A keyring comes no later than the segments that need it.
 func (m *Member) feedSyncer(ctx context.Context, v *voter.Voter) error {
+	var pieces sync.WaitGroup
+	defer pieces.Wait()
 	var told archive.Inventory
-	for {
-		meta, err := v.Machine().Await(ctx, func(meta state.Meta) bool { return meta.Head != told.Head || revision(meta) != told.Revision })
+	var keysAndFiles uint64 // as of told
+	isStale := func() bool { return told.Revision == 0 || v.Machine().KeysAndFiles() != keysAndFiles }
+	for first := true; ; first = false {
+		meta, err := v.Machine().Await(ctx, func(meta state.Meta) bool { return meta.Head != told.Head || isStale() })
 		if err != nil {
 			return err
 		}
-		told.Head = meta.Head
-		if revision(meta) != told.Revision {
+		if told.Head = meta.Head; isStale() {
 			before := told.Keyring.Disposal
+			keysAndFiles = v.Machine().KeysAndFiles()
 			if told, err = voter.Read(v, ReadInventory); err == nil && told.Keyring.Disposal.Before > 0 && !before.Covers(told.Keyring.Disposal) {
 				err = m.saveSurvivors(v, told.Keyring.Disposal)
 			}
@@ -178,6 +182,26 @@ func (m *Member) feedSyncer(ctx context.Context, v *voter.Voter) error {
 			}
 		}
 		m.Syncer.Want(m.Peers.Incarnation(), told)
+		if first {
+			pieces.Go(func() { m.feedPieces(ctx, v) })
+		}
+	}
+}
+
+// feedPieces tells the syncer of the open jobs' pieces. Those are sent to every store as they come, so the list is only for repairs, and
+// may be a moment old. So reading it takes about a fiftieth of the time, however often the jobs change.
+func (m *Member) feedPieces(ctx context.Context, v *voter.Voter) {
+	var told archive.Inventory
+	for took := time.Duration(0); process.Sleep(ctx, min(50*took, 2*time.Second)); {
+		_, err := v.Machine().Await(ctx, func(meta state.Meta) bool { return revision(meta) != told.Revision })
+		if err != nil {
+			return
+		}
+		if took = process.Time(func() { told, err = voter.Read(v, ReadInventory) }); err != nil {
+			v.MarkDamaged(err)
+			return
+		}
+		m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Files: told.Files, Pieces: told.Pieces, Revision: told.Revision})
 	}
 }
 

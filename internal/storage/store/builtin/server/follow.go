@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
@@ -68,7 +69,7 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		var meta state.Meta
 		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {
 			meta = view.Meta
-			return openPage(view, at)
+			return openPage(v.Machine(), view, at)
 		})
 		if err != nil {
 			return none, err
@@ -110,20 +111,24 @@ func (s *server) acceptsFirst(ctx context.Context, v *voter.Voter, at builtin.Cu
 }
 
 // openPage returns the part of a page that comes from the state.
-func openPage(view *state.View, at builtin.Cursor) (page builtin.Page, err error) {
+func openPage(m *state.Machine, view *state.View, at builtin.Cursor) (page builtin.Page, err error) {
 	head := view.Meta.Head.Number
 	// The cursor is ahead only if the stores have gone back to an older state.
-	if !at.Begun || at.Sequence > view.Meta.Sequence || at.Jobs > view.Meta.Jobs || at.Segment > head || head-at.Segment > maxLag {
-		at, page.Reset = builtin.Cursor{Begun: true, Listing: true, Segment: head}, true
+	page.Reset = !at.Begun || at.Sequence > view.Meta.Sequence || at.Jobs > view.Meta.Jobs || at.Segment > head || head-at.Segment > maxLag
+	if !page.Reset && !at.Listing && at.Jobs < view.Meta.Jobs {
+		if page.Jobs, err = m.JobNews(view, at.Jobs); err != nil {
+			return page, err
+		}
+		page.Reset, at.Jobs = page.Jobs == nil, view.Meta.Jobs
+	}
+	if page.Reset {
+		at, page.Jobs = builtin.Cursor{Begun: true, Listing: true, Segment: head, Jobs: view.Meta.Jobs}, new(store.JobNews)
 		if page.Batches, err = view.Batches(); err != nil {
 			return page, err
 		}
-	}
-	if page.Reset || !at.Listing && at.Jobs < view.Meta.Jobs {
-		if page.Jobs, err = view.JobNews(at.Jobs); err != nil {
+		if page.Jobs.Changed, err = view.OpenJobs(); err != nil {
 			return page, err
 		}
-		at.Jobs = view.Meta.Jobs
 	}
 	page.Accepted, at.Sequence, err = view.Records(at.Sequence, pageBytes)
 	at.Listing = at.Listing && at.Sequence < view.Meta.Sequence

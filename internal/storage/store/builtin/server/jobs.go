@@ -48,10 +48,7 @@ func (s *server) acceptJob(ctx context.Context, j builtin.NewJob) (store.JobStat
 		for {
 			accept := &state.AcceptJob{Epoch: v.Machine().Meta().Epoch, NewJob: j, NoteRefusal: true}
 			// An upload that is gone stays so. Its pieces may be gone too, and the command will say what became of it.
-			whole, err := query(ctx, s, func(view *state.View) (bool, error) {
-				uploads, err := view.Uploads()
-				return slices.ContainsFunc(uploads, func(u store.UploadRecord) bool { return u.Number == j.Job.Upload }), err
-			})
+			whole, err := query(ctx, s, func(view *state.View) (bool, error) { return view.HasUpload(j.Job.Upload) })
 			if err != nil {
 				return store.JobStatus{}, err
 			}

@@ -156,6 +156,9 @@ func (t *txn) putJob(j *store.JobStatus) {
 		t.insert(jobOrderKey(j.Key.Tenant, j.Number), []byte(j.Key.ID))
 	}
 	t.set(jobTable.of(j.Key), codec.Marshal(j))
+	if was.Open() || j.Open() {
+		t.jobChanges = append(t.jobChanges, jobChange{t.meta.Jobs, j.Key, j.Number})
+	}
 	if was.Open() {
 		t.hold(j.Key.Tenant, -1, -was.Bytes())
 		t.delete(openJobTable.of(j.Key))
@@ -278,26 +281,27 @@ func (v *View) eachOpenJob(f func(name []byte, j openJob)) error {
 	})
 }
 
-// JobNews returns what has changed since Meta.Jobs had some value.
-func (v *View) JobNews(since uint64) (*store.JobNews, error) {
-	var news store.JobNews
-	var changed [][]byte
-	err := v.eachOpenJob(func(name []byte, j openJob) {
-		if news.Open = append(news.Open, j.Number); j.Revision > since {
-			changed = append(changed, jobTable.key(string(name)))
-		}
-	})
-	news.Changed = make([]store.JobStatus, len(changed))
-	for i := 0; i < len(changed) && err == nil; i++ {
-		_, err = v.decode(changed[i], &news.Changed[i])
+// OpenJobs returns their records.
+func (v *View) OpenJobs() ([]store.JobStatus, error) {
+	var keys [][]byte
+	err := v.eachOpenJob(func(name []byte, _ openJob) { keys = append(keys, jobTable.key(string(name))) })
+	jobs := make([]store.JobStatus, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		_, err = v.decode(keys[i], &jobs[i])
 	}
-	return &news, err
+	return jobs, err
 }
 
 // Pieces lists those of the open jobs.
 func (v *View) Pieces() (pieces []store.Digest, _ error) {
 	err := v.eachOpenJob(func(_ []byte, j openJob) { pieces = append(pieces, j.Pieces...) })
 	return pieces, err
+}
+
+// HasUpload reports whether Uploads would list one.
+func (v *View) HasUpload(number uint64) (bool, error) {
+	_, found, err := v.get(uploadTable.numbered(number))
+	return found, err
 }
 
 // Uploads lists those that have neither been dropped nor become jobs.

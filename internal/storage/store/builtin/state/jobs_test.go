@@ -2,12 +2,12 @@ package state
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestATenantsWaitingBytesAreBounded(t *testing.T) {
@@ -83,17 +83,53 @@ func TestACommitOnItsWayDecidesNoLineThatIsGivenUp(t *testing.T) {
 	}
 }
 
-// Every store also lists all the open jobs' pieces again at each such change.
 func TestTheNewsOfOneJobDoesNotGrowWithTheOpenJobs(t *testing.T) {
-	knownbug.Expect(t, "LIM5")
 	s := begin(t)
 	var sizes []int
 	for id := range 500 {
 		since := s.Meta().Jobs
 		s.acceptJob(id, 0)
-		sizes = append(sizes, len(codec.Marshal(read(s.Machine, func(v *View) (*store.JobNews, error) { return v.JobNews(since) }))))
+		sizes = append(sizes, len(codec.Marshal(read(s.Machine, func(v *View) (*store.JobNews, error) { return s.JobNews(v, since) }))))
 	}
 	if first, last := sizes[0], sizes[len(sizes)-1]; last > 2*first {
 		t.Errorf("the news of the first job has %d bytes, and of the last %d", first, last)
+	}
+}
+
+func TestNoNewsOfAJobIsMissedInSilence(t *testing.T) {
+	s := begin(t)
+	newsSince := func(m *Machine, since uint64) *store.JobNews {
+		return read(m, func(v *View) (*store.JobNews, error) { return m.JobNews(v, since) })
+	}
+	first, _ := s.acceptJob(1, 0)
+	since, keysAndFiles := s.Meta().Jobs, s.KeysAndFiles()
+	s.acceptJob(2, 0)
+	s.do(s.commitOf(lineOf(1)))
+	if n := newsSince(s.Machine, since); len(n.Changed) != 1 || n.Changed[0].Key != key(2) || !slices.Equal(n.Ended, []uint64{first.Job.Number}) {
+		t.Errorf("the news is %+v", n)
+	}
+	restarted, err := NewMachine(s.db)
+	if check(err); newsSince(restarted, since) != nil || newsSince(restarted, s.Meta().Jobs) == nil {
+		t.Error("a machine that has restarted must have news from its start on, and none from before")
+	}
+	if s.KeysAndFiles() != keysAndFiles {
+		t.Error("jobs count as keys or files")
+	}
+	for _, c := range []Command{{Keyring: &store.Keyring{Serial: 1}}, {Link: &Link{Epoch: s.Meta().Epoch}}} {
+		before := s.KeysAndFiles()
+		if s.do(c); s.KeysAndFiles() == before {
+			t.Errorf("%+v does not count", c)
+		}
+	}
+
+	var many jobChanges
+	for revision := range uint64(3 * rememberedChanges) {
+		many.add([]jobChange{{revision: revision + 1}})
+	}
+	for after := range uint64(3 * rememberedChanges) {
+		changes, remembered := many.between(after, after+1)
+		if whole := len(changes) == 1 && changes[0].revision == after+1; remembered != whole || !remembered && after >= 2*rememberedChanges {
+			t.Fatalf("after revision %d come %v, and remembered is %t", after, changes, remembered)
+		}
 	}
 }

@@ -31,6 +31,9 @@ type Machine struct {
 	db *pebble.DB
 	// firstOpen is a sequence number before which no request is open.
 	firstOpen atomic.Uint64
+	jobs      jobChanges
+	// keysAndFiles counts the calls of Apply that have changed the keyring or the models' files.
+	keysAndFiles atomic.Uint64
 
 	mu      sync.Mutex
 	meta    Meta
@@ -48,6 +51,7 @@ func NewMachine(db *pebble.DB) (*Machine, error) {
 		return nil, err
 	}
 	m := &Machine{db: db, meta: v.Meta, changed: make(chan struct{})}
+	m.jobs.since = v.Meta.Jobs
 	m.remember(v.Meta)
 	return m, v.Close()
 }
@@ -71,8 +75,12 @@ func (m *Machine) Apply(entries []Entry) ([]Result, error) {
 		metas[i] = t.meta
 	}
 	t.fail(view.Close())
+	m.jobs.add(t.jobChanges)
 	if err := t.save(m.db); err != nil {
 		return nil, err
+	}
+	if t.meta.Files != view.Meta.Files && t.wrote(keyringTable, fileTable) {
+		m.keysAndFiles.Add(1)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -109,6 +117,10 @@ func (m *Machine) Meta() Meta {
 	defer m.mu.Unlock()
 	return m.meta
 }
+
+// KeysAndFiles returns a count that has grown by the time that any Meta shows a change to the keyring or to the models' files.
+// Meta.Files changes with the jobs' pieces too, which is far more often.
+func (m *Machine) KeysAndFiles() uint64 { return m.keysAndFiles.Load() }
 
 // OldestOpen returns when the first open request in a view of this machine was accepted, or the zero time.
 // It goes on from where the last call stopped, so that it passes each decided request's tombstone only once.

@@ -19,6 +19,8 @@ type txn struct {
 	written map[string]write
 	meta    Meta
 	err     error
+
+	jobChanges []jobChange
 }
 
 type write struct {
@@ -117,6 +119,16 @@ func (t *txn) erase(key []byte, size int) { t.written[string(key)] = write{delet
 func (t *txn) set(key, value []byte) {
 	t.delete(key)
 	t.insert(key, value)
+}
+
+// wrote reports whether the transaction has changed any of some tables.
+func (t *txn) wrote(tables ...table) bool {
+	for key := range t.written {
+		if slices.Contains(tables, table(key[0])) {
+			return true
+		}
+	}
+	return false
 }
 
 // save writes the transaction, with no fsync: after a crash the Raft log brings it back.
