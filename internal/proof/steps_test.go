@@ -62,7 +62,7 @@ func (w *stopwatch) String() string {
 	return fmt.Sprintf("%sall %.0f/%.0f", b.String(), wall, core)
 }
 
-// namedModel is one of smallModels, the 60M model, or as "line0" to "line5" a version of the scene in-line.
+// namedModel is one of smallModels, the 60M model, as "line0" to "line5" a version of the scene in-line, or as "notes128" one length of MiniLM.
 func namedModel(name string) *model.Model {
 	if i := slices.Index([]string{"demo", "100K", "2M", "forest"}, name); i >= 0 {
 		return smallModels()[i]
@@ -70,6 +70,9 @@ func namedModel(name string) *model.Model {
 	if number, ok := strings.CutPrefix(name, "line"); ok {
 		i := must(strconv.Atoi(number))
 		return must(importer.Import(synth.InLine(i+1, 1)[i].Generate(0)))
+	}
+	if length, ok := strings.CutPrefix(name, "notes"); ok {
+		return oneClass(must(importer.Import(synth.MiniLM.Generate())), must(strconv.Atoi(length)))
 	}
 	return large()
 }
@@ -129,6 +132,9 @@ func proveInSteps(classes []stepped, w *stopwatch) (sizes string) {
 
 func (p stepped) addInSteps(all *party, w *stopwatch) (sizes string) {
 	batch, claims := newBatch(p.Prover, p.rows, p.rows, uint64(w.batch+100))
+	if p.model.Length > 0 {
+		batch, claims = fullNotes(p.Prover, p.rows)
+	}
 	c := must(p.manifest.class(p.rows, batch.Slices))
 	var tensors map[model.TensorID]*model.Matrix
 	var filled []Row
