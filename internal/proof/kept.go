@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,36 @@ type wholeKey struct {
 	once    parallel.Once
 	memory  *arena.Arena // nil until it is built
 	value   any
+	// begun says that it has been handed to the background, and built that value is set.
+	begun, built atomic.Bool
+}
+
+// A large key takes longer to build than a small batch takes to prove, most of all in memory that was never touched. So no
+// proof should wait for a key of largeKey bytes or more.
+const largeKey = 64 << 20
+
+type backgroundKey struct{}
+
+// WithBackground returns a context for proofs that don't wait for a large key to be made whole. They call start, which must see
+// to it that build is called, and go on without the whole key. build may panic if a proof under that key would.
+func WithBackground(ctx context.Context, start func(build func())) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, start)
+}
+
+// ready is build, but leaves a large key to the context's background, if there is one. It returns nil until that has built it.
+func (w *wholeKey) ready(ctx context.Context, f func(*arena.Arena) any) any {
+	start, ok := ctx.Value(backgroundKey{}).(func(func()))
+	if !ok || w == nil || w.bytes < largeKey || w.built.Load() {
+		return w.build(f)
+	}
+	if !w.begun.Swap(true) {
+		w.holders.Add(1)
+		start(func() {
+			defer w.release()
+			w.build(f)
+		})
+	}
+	return nil
 }
 
 // build returns the key, which the first caller makes with f. It returns nil if there is no whole key, or making it panicked.
@@ -107,6 +138,7 @@ func (w *wholeKey) build(f func(*arena.Arena) any) any {
 	w.once.Do(func() {
 		w.memory = arena.Sized(w.bytes)
 		w.value = f(w.memory)
+		w.built.Store(true)
 	})
 	return w.value
 }

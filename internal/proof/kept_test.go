@@ -163,3 +163,33 @@ func TestKeptKeysChangeNoProofAndTakeWhatTheyAreCharged(t *testing.T) {
 		t.Error("a dropped version's keys are still held")
 	}
 }
+
+func TestNoProofWaitsForALargeKeyToBeMadeWhole(t *testing.T) {
+	c, before := newKeyCache(), lentBytes()
+	c.resize(1 << 30)
+	var builds []func()
+	ctx := WithBackground(t.Context(), func(build func()) { builds = append(builds, build) })
+	findsWhole := func(i int, bytes int64) bool {
+		_, whole := c.hold(numbered(i), bytes)
+		defer whole.release()
+		return whole.ready(ctx, func(*arena.Arena) any { return i }) == i
+	}
+	if findsWhole(0, page); !findsWhole(0, page) || len(builds) > 0 {
+		t.Error("a proof should build a small key itself")
+	}
+	for range 10 {
+		if findsWhole(1, largeKey) || findsWhole(2, largeKey) {
+			t.Fatal("a proof built a large key")
+		}
+	}
+	if len(builds) != 2 {
+		t.Fatalf("two large keys were handed to the background %d times", len(builds))
+	}
+	if builds[0](); !findsWhole(1, largeKey) {
+		t.Error("the key that was built is not used")
+	}
+	c.resize(0)
+	if builds[1](); lentBytes() != before {
+		t.Error("a key that was dropped before it was built keeps its pages")
+	}
+}

@@ -183,7 +183,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	defer free()
 	defer a.watchdog.rest()
 	a.cores.compute(ctx, a.Attempt, duty.Takes(a.Memory, a.Narrow), func(ctx context.Context) {
-		result, err = a.work(a.watched(ctx), ordered, in, &kind)
+		result, err = a.work(proof.WithBackground(a.watched(ctx), a.buildKey), ordered, in, &kind)
 	})
 	return result
 }

@@ -60,3 +60,11 @@ func (n *node) dropQuietKeys() {
 		n.giveWay()
 	}
 }
+
+// buildKey starts to make a key whole. If that fails, so will the next proof under the key, which reports why.
+func (n *node) buildKey(build func()) {
+	n.running.Go(func() {
+		defer failOnPanic(new(error))
+		n.cores.inBackground(build)
+	})
+}
