@@ -15,6 +15,9 @@ import (
 // A Limit bounds the helpers of some work. It never holds back a loop's own caller, so the work goes on, and no lock that the
 // work holds can be kept from others. The zero value allows no helper.
 type Limit struct {
+	// Patient says that nobody is in a hurry for the work. It must not change once Do has been called.
+	Patient bool
+
 	helpers atomic.Int32
 	lifts   atomic.Int32 // see Once
 }
@@ -35,6 +38,12 @@ func (l *Limit) Do(f func()) {
 		defer limits.Delete(own)
 		f()
 	})
+}
+
+// Patient reports whether its caller works under a Limit that is Patient.
+func Patient() bool {
+	limit := limitOf(labels())
+	return limit != nil && limit.Patient
 }
 
 // Loops are started deep within the proof system, which has no context to pass. A goroutine's profiler labels are the one value

@@ -54,6 +54,7 @@ func (c *cores) setYielding(attempts []uint64) { c.change(func() { c.yielding = 
 // compute runs an attempt's work, in the lane of ctx. The work is not paused once ctx has ended.
 func (c *cores) compute(ctx context.Context, attempt uint64, takes float64, work func(context.Context)) {
 	own := &entrant{attempt: attempt, lane: service.LaneOf(ctx), takes: takes}
+	c.change(func() { own.limit.Patient = slices.Contains(c.yielding, attempt) })
 	defer context.AfterFunc(ctx, func() { c.change(func() {}) })()
 	pause := func() {
 		c.mu.Lock()

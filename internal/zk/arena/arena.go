@@ -3,7 +3,7 @@
 // A proof needs a gigabyte for a second. Taken from the Go heap, that memory would be zeroed, faulted
 // in by small pages, and held twice over by the collector. An arena takes it from a shared pool of
 // mappings instead, and gives it all back at once. The package promises that a buffer belongs to one
-// arena until that arena gives it back. It imports nothing of the project.
+// arena until that arena gives it back. It imports only package parallel.
 package arena
 
 import (

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 )
 
 func TestBuffersDoNotOverlap(t *testing.T) {
@@ -78,4 +80,12 @@ func TestColumnsWasteLittle(t *testing.T) {
 		}
 		a.Release()
 	}
+}
+
+func TestPatientWorkLeavesOtherWorkThePagesThatItHasTouched(t *testing.T) {
+	var p pagePool
+	p.put([]span{p.get(3 * pageSize)})
+	(&parallel.Limit{Patient: true}).Do(func() { p.get(5 * pageSize) })
+	p.beforeGrowth = func() { t.Error("work that is in a hurry was handed fresh pages") }
+	p.get(3 * pageSize)
 }

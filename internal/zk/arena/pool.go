@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 )
 
 const (
@@ -20,6 +22,7 @@ type region struct {
 	resident []bool // by page: from when it is taken until it is trimmed
 	inUse    int    // pages
 	idle     *time.Timer
+	patient bool // whether it is for the work that parallel.Patient names, or for all other
 }
 
 // A span is some pages of a region.
@@ -38,6 +41,9 @@ func (s span) mark(taken bool) {
 
 // A pagePool always hands out the first pages that fit, so the pages ever touched
 // are little more than the most that were in use at once.
+//
+// Suppose that bulk proofs take every page that has been touched, and then more, as they do for half a minute when a backlog
+// comes. Each small proof beside them would be handed fresh pages, and take twice as long. So patient work has regions of its own.
 type pagePool struct {
 	mu              sync.Mutex
 	regions         []*region
@@ -60,8 +66,9 @@ func BeforeGrowth(f func()) {
 }
 
 func (p *pagePool) get(size int) span {
+	patient := parallel.Patient()
 	p.mu.Lock()
-	s, before, hook := p.find((size+pageSize-1)/pageSize), p.resident, p.beforeGrowth
+	s, before, hook := p.find((size+pageSize-1)/pageSize, patient), p.resident, p.beforeGrowth
 	s.mark(true)
 	s.region.inUse += s.pages
 	p.inUse += s.pages
@@ -79,14 +86,14 @@ func (p *pagePool) get(size int) span {
 	return s
 }
 
-func (p *pagePool) find(pages int) span {
+func (p *pagePool) find(pages int, patient bool) span {
 	for i := 0; ; i++ {
 		if i == len(p.regions) {
 			n := max(pages, regionSize/pageSize)
-			p.regions = append(p.regions, &region{memory: reserve(n * pageSize), taken: make([]bool, n), resident: make([]bool, n)})
+			p.regions = append(p.regions, &region{memory: reserve(n * pageSize), taken: make([]bool, n), resident: make([]bool, n), patient: patient})
 		}
 		r, free := p.regions[i], 0
-		for page := 0; page < len(r.taken) && r.inUse+pages <= len(r.taken); page++ {
+		for page := 0; r.patient == patient && page < len(r.taken) && r.inUse+pages <= len(r.taken); page++ {
 			if free++; r.taken[page] {
 				free = 0
 			}
