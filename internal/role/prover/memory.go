@@ -74,9 +74,12 @@ func newBudget(machine, configured int64, cores int) budget {
 // collections are cheap, and the limit can be close to what is live.
 func leastLimit(m process.Memory) int64 { return m.Live + max(m.Live/8, 128<<20) }
 
-// ampleLimit is a limit beyond which collections would get no cheaper that anyone could tell. By itself the collector lets
+// ampleGarbage is the garbage beyond which collections would get no cheaper that anyone could tell. By itself the collector lets
 // the heap double, which with hundreds of versions is gigabytes of garbage.
-func ampleLimit(m process.Memory) int64 { return m.Live + max(m.Live/4, 512<<20) }
+//
+// The collector's percentage keeps to that, and its limit is looser. At its limit the runtime gives pages back to the system
+// whenever a task allocates, and the next task has to touch them anew.
+func ampleGarbage(m process.Memory) int64 { return max(m.Live/4, 512<<20) }
 
 // BoundMemory keeps the whole process within a prover's budget, until stop is called.
 //
@@ -86,17 +89,23 @@ func ampleLimit(m process.Memory) int64 { return m.Live + max(m.Live/4, 512<<20)
 func BoundMemory(config *cluster.Config) (stop func()) { return bound(budgetOf(config).aim) }
 
 func bound(aim int64) (stop func()) {
-	// The limit is set in steps, since setting it stops the world.
+	// The limit and the percentage are set in steps, since setting either stops the world.
 	const step = 32 << 20
 	var mu sync.Mutex
-	original := debug.SetMemoryLimit(-1)
+	original, originalPercent := debug.SetMemoryLimit(-1), debug.SetGCPercent(100)
+	percent := originalPercent
+	debug.SetGCPercent(percent)
 	balance := func() {
 		mu.Lock()
 		defer mu.Unlock()
 		m := process.ReadMemory()
 		least := leastLimit(m)
 		_, resident := arena.Trim(aim - least)
-		if limit := max(min(aim-resident, ampleLimit(m)), least) / step * step; limit != m.Limit {
+		if ample := min(originalPercent, int(20*ampleGarbage(m)/m.Live)*5); ample != percent {
+			percent = ample
+			debug.SetGCPercent(percent)
+		}
+		if limit := max(min(aim-resident, m.Live+3*ampleGarbage(m)), least) / step * step; limit != m.Limit {
 			debug.SetMemoryLimit(limit)
 			if m.Held > limit+step {
 				debug.FreeOSMemory() // by itself the runtime would give way more slowly than an arena is filled
@@ -116,5 +125,6 @@ func bound(aim int64) (stop func()) {
 		cancel()
 		balancing.Wait()
 		debug.SetMemoryLimit(original)
+		debug.SetGCPercent(originalPercent)
 	}
 }

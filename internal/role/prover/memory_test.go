@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 	"testing"
 	"testing/synctest"
 
@@ -217,4 +218,21 @@ func TestUrgentTasksPassALargeOneThatWaits(t *testing.T) {
 			t.Errorf("%d is left in use", g.inUse())
 		}
 	})
+}
+
+func TestALargeHeapIsCollectedLongBeforeItsLimit(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	arena.Trim(0)
+	live := make([]byte, gib)
+	runtime.GC()
+	defer bound(100 * gib)()
+	var a arena.Arena
+	defer a.Release()
+	arena.Make[byte](&a, 700*mib) // which balances
+	goal := []runtimemetrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	runtimemetrics.Read(goal)
+	if goal, limit := int64(goal[0].Value.Uint64()), debug.SetMemoryLimit(-1); goal > gib+768*mib || limit < goal+512*mib {
+		t.Errorf("it is collected at %d MiB, and limited to %d", goal/mib, limit/mib)
+	}
+	runtime.KeepAlive(live)
 }

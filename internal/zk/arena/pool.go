@@ -22,7 +22,7 @@ type region struct {
 	resident []bool // by page: from when it is taken until it is trimmed
 	inUse    int    // pages
 	idle     *time.Timer
-	patient bool // whether it is for the work that parallel.Patient names, or for all other
+	patient  bool // whether it is for the work that parallel.Patient names, or for all other
 }
 
 // A span is some pages of a region.
