@@ -3,7 +3,6 @@ package prover
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
 // maxKeptBytes bounds the answers that are kept in case the scheduler dies.
@@ -132,7 +132,7 @@ func inputDigest(in *proverapi.Input) [32]byte {
 	for i := range canonical.Sources {
 		canonical.Sources[i].Holders = nil
 	}
-	return sha256.Sum256(codec.Marshal(canonical))
+	return hash.SHA256(codec.Marshal(canonical))
 }
 
 // await returns nil if the attempt is cancelled first.

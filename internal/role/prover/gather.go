@@ -2,7 +2,6 @@ package prover
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
 const (
@@ -124,7 +124,7 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 			a.boundaries.recordSilent(h.Name)
 		}
 		cancel()
-		if err == nil && sha256.Sum256(*codes) == ref.Hash {
+		if err == nil && hash.SHA256(*codes) == ref.Hash {
 			a.metrics.fetched.Add(float64(len(*codes)))
 			a.boundaries.borrowed.put(ref, *codes)
 			return *codes

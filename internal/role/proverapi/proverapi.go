@@ -5,7 +5,6 @@
 package proverapi
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
 var provers, workers = []cluster.Role{cluster.Prover}, []cluster.Role{cluster.Prover, cluster.Sealer}
@@ -221,8 +221,8 @@ func naming[Request, Reply any](ref Ref, call rpc.Method[Request, Reply]) rpc.Me
 func RunResult(tensors map[model.TensorID]*model.Matrix, outputs [][]byte) (*Result, map[model.TensorID]duty.Digest) {
 	r, hashes := &Result{Data: slices.Concat(outputs...)}, map[model.TensorID]duty.Digest{}
 	for _, id := range slices.Sorted(maps.Keys(tensors)) {
-		hash := sha256.Sum256(tensors[id].Codes)
-		r.Hashes, hashes[id] = append(r.Hashes, hash[:]...), hash
+		sum := hash.SHA256(tensors[id].Codes)
+		r.Hashes, hashes[id] = append(r.Hashes, sum[:]...), sum
 	}
 	return r, hashes
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -31,11 +30,15 @@ type masks struct {
 func (c *Circuit) ProveHidden(ctx context.Context, s Shape, input []field.Ext, secret [32]byte) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
-	key, values, err := c.commitAndRun(&memory, s, nil, input)
+	var key provingKey
+	var masks masks
+	values, err := c.runBeside(nil, input, func() {
+		key = c.commitWiring(&memory, s)
+		masks = deriveMasks(Key{s, key.Root()}, input, secret)
+	})
 	if err != nil {
 		return nil, err
 	}
-	masks := deriveMasks(Key{s, key.Root()}, input, secret)
 	return key.proveHidden(ctx, &memory, s, c.witness(&memory, s, values), c.public(values), masks)
 }
 
@@ -43,7 +46,7 @@ func (c *Circuit) ProveHidden(ctx context.Context, s Shape, input []field.Ext, s
 // the input left out, two different proofs could share their pads, and their difference would show.
 func deriveMasks(k Key, input []field.Ext, secret [32]byte) masks {
 	seed := slices.Concat([]byte("sliceproof masks"), secret[:])
-	key := sha256.Sum256(hash.Encode(hash.Encode(seed, hash.Exts(k.digest(), k.Wiring)...), input...))
+	key := hash.SHA256(hash.Encode(hash.Encode(seed, hash.Exts(k.digest(), k.Wiring)...), input...))
 	block, _ := aes.NewCipher(key[:]) // fails only for another length
 	stream := cipher.NewCTR(block, make([]byte, aes.BlockSize))
 	random := func(n int) []field.Elem {

@@ -5,13 +5,11 @@
 package outer
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"unsafe"
 
-	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
@@ -22,8 +20,7 @@ func Sum(exts ...field.Ext) hash.Digest {
 }
 
 func sum(encoded []byte) hash.Digest {
-	cpu.LeaveVectors()
-	return hash.Reduce(sha256.Sum256(encoded))
+	return hash.Reduce(hash.SHA256(encoded))
 }
 
 // abreast is how many rows are hashed at a time: a page of each column.
