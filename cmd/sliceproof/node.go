@@ -137,6 +137,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 { // GOMEMLIMIT, which by itself can't see the arenas
 			config.MemoryMiB = cmp.Or(config.MemoryMiB, uint32(min(max(limit>>20, 1), math.MaxUint32)))
 		}
+		prover.WatchNetwork()
 		defer prover.BoundMemory(config)()
 		return prover.Run(ctx, config, faults, log)
 	}

@@ -2,7 +2,6 @@ package proof
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
@@ -18,7 +17,7 @@ import (
 func (p *Prover) CompileSteps(more func() bool) {
 	for _, length := range p.manifest.Lengths() {
 		finest := p.manifest.At(length).finest()
-		for some := range slices.Chunk(finest.Slices, runtime.GOMAXPROCS(0)) {
+		for some := range slices.Chunk(finest.Slices, parallel.Cores()) {
 			if !more() {
 				return
 			}

@@ -61,7 +61,7 @@ func (c *offers) room(o *offer) int {
 // recruit starts helpers for the loops that a limit has kept short of them.
 func (c *offers) recruit() {
 	if o := c.newest(func(*offer) {}); o != nil {
-		for range min(runtime.GOMAXPROCS(0)-1, c.room(o)) {
+		for range min(Cores()-1, c.room(o)) {
 			go c.help()
 		}
 	}
@@ -72,6 +72,14 @@ func (c *offers) close(o *offer) {
 	c.mu.Lock()
 	c.open = slices.DeleteFunc(c.open, func(other *offer) bool { return other == o })
 	c.mu.Unlock()
+	if o.busy.TryLock() {
+		return
+	}
+	if o.limit != nil { // The caller's core is free while it waits.
+		c.limited.Add(-1)
+		defer c.limited.Add(1)
+		c.recruit()
+	}
 	o.busy.Lock()
 }
 

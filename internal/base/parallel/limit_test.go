@@ -2,6 +2,7 @@ package parallel
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -112,4 +113,38 @@ func TestALimitIsLiftedWhileOtherWorkWaitsForItsOnce(t *testing.T) {
 	})
 	<-started
 	once.Do(func() { t.Error("it was done twice") })
+}
+
+func TestNoLoopTakesTheSpareThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	AddSpareThreads(2)
+	defer AddSpareThreads(-2)
+	synctest.Test(t, func(t *testing.T) {
+		loop := newHeldLoop()
+		defer loop.finish()
+		go loop.run()
+		if loop.expect(t, 4, "the cores are as many as before"); runtime.GOMAXPROCS(0) != 6 {
+			t.Error("the runtime has no more threads")
+		}
+	})
+}
+
+func TestACallerThatWaitsForItsHelperLeavesItsCoreToAnotherLoop(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	var limit Limit
+	var both sync.WaitGroup
+	defer both.Wait()
+	// start returns once the loop's caller is making the first call. So only a helper can make the second while the first lasts.
+	start := func(first, second func()) {
+		begun := make(chan struct{})
+		body := []func(){func() { close(begun); first() }, second}
+		both.Go(func() { limit.Do(func() { For(2, func(i int) { body[i]() }) }) })
+		<-begun
+	}
+	helping, otherBegun, otherHelped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	start(func() { <-otherBegun }, func() { close(helping); <-otherHelped })
+	limit.Set(1)
+	<-helping
+	start(func() { <-otherHelped }, func() { close(otherHelped) })
+	close(otherBegun)
 }

@@ -17,7 +17,7 @@ import (
 // goroutine once those under way have ended.
 func For(n int, body func(i int)) {
 	l := &loop{n: int64(n), body: body}
-	if helpers := min(n, runtime.GOMAXPROCS(0)) - 1; helpers > 0 {
+	if helpers := min(n, Cores()) - 1; helpers > 0 {
 		crew.share(l, helpers)
 	} else {
 		l.finish()

@@ -1,7 +1,6 @@
 package tensor
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 
@@ -119,7 +118,7 @@ func (p *product) run(fresh bool) {
 
 	// Split by columns first, since splitting by lines packs the columns twice.
 	tasks, splits := p.groups*bands*rowBands, 1
-	if cores := runtime.GOMAXPROCS(0); cores > 1 {
+	if cores := parallel.Cores(); cores > 1 {
 		work := p.m * p.k * max(tileColumns/2, rows*elements)
 		splits = max(1, min((2*cores+tasks*p.requests-1)/(tasks*p.requests), work/minTaskWork))
 	}

@@ -3,7 +3,6 @@ package lower
 import (
 	"fmt"
 	"math/bits"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
@@ -60,7 +59,7 @@ func (b *builder) member(t *table, tuple ...ID) {
 // Each core calls start once, with counts of its own.
 func (w *witness) tally(t *table, n, channels int, start func(counts []int32) func(tensor.Line)) {
 	total := w.Arrays[t.counts].Ints
-	cores := min(runtime.GOMAXPROCS(0), 1+n/max(len(total)/8, valuesPerTally))
+	cores := min(parallel.Cores(), 1+n/max(len(total)/8, valuesPerTally))
 	for len(w.tallies[t.counts]) < cores-1 {
 		w.tallies[t.counts] = append(w.tallies[t.counts], nil)
 	}

@@ -2,7 +2,6 @@ package prover
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +29,12 @@ type cores struct {
 
 // coresPerWidth is about how many cores one unit of duty.Width has.
 const coresPerWidth = 4
+
+// spareThreads are for the own threads of two more tasks, and for the thread that watches the network.
+const spareThreads = 3
+
+// WatchNetwork gives the process the threads with which it hears of an order at once, even while all its cores are proving.
+func WatchNetwork() { parallel.AddSpareThreads(spareThreads) }
 
 // An entrant is an attempt that is computing or paused, or some work in the background.
 type entrant struct {
@@ -101,7 +106,7 @@ func (c *cores) change(f func()) {
 			left-- // for its own thread
 		}
 	}
-	helpers := math.MaxInt32
+	helpers := c.count - 1 // so that spareThreads are left
 	if inLine > 0 {
 		helpers = max(left, 0)
 	}

@@ -11,12 +11,13 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
 // describeMachine returns the prover's offer of slots and memory.
 func describeMachine(b budget) duty.Offer {
-	cores := runtime.GOMAXPROCS(0)
+	cores := parallel.Cores()
 	return duty.Offer{
 		Slots:         duty.SlotsFor(cores),
 		Memory:        b.tasks,

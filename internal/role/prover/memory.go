@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -47,7 +48,7 @@ const smallTask = 1 << 30
 func boundaryShare(tasks int64) int64 { return min(tasks/3, 4<<30) }
 
 func budgetOf(config *cluster.Config) budget {
-	cores := runtime.GOMAXPROCS(0)
+	cores := parallel.Cores()
 	b := newBudget(leastMemory(memlimit.FromSystem, memlimit.FromCgroup), int64(config.MemoryMiB)<<20, cores)
 	// Other provers may have the other cores, and the scheduler does not count their keys.
 	b.keys = min(b.keys, leastMemory(memlimit.FromSystem)/6*int64(cores)/int64(runtime.NumCPU()))

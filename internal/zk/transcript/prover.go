@@ -11,7 +11,6 @@ package transcript
 
 import (
 	"math"
-	"runtime"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
@@ -150,10 +149,10 @@ func (t *Prover) Grind(bits int) {
 
 // leastNonce has each core take the next stride of nonces, until that begins past one that is good.
 func leastNonce(state hash.Digest, bits int) uint32 {
-	const stride = 1 << 10
+	const stride = 1 << 8
 	var mu sync.Mutex
 	next, least := uint32(0), uint32(math.MaxUint32)
-	parallel.For(max(1, min(runtime.GOMAXPROCS(0), 1<<bits/(2*stride))), func(int) {
+	parallel.For(max(1, min(parallel.Cores(), 1<<bits/(4*stride))), func(int) {
 		mu.Lock()
 		defer mu.Unlock()
 		for next < least {
