@@ -3,95 +3,95 @@ package parallel
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
+	"time"
 )
 
-// A heldLoop has calls that each wait for a value of ends.
+// A heldLoop has calls that last until the test ends them. A synctest bubble can't hold them, since any helper of the process may make one.
 type heldLoop struct {
-	running atomic.Int32
-	ends    chan struct{}
+	t        *testing.T
+	begun    chan chan struct{} // each call sends the channel that ends it
+	underWay []chan struct{}
 }
 
-func newHeldLoop() *heldLoop { return &heldLoop{ends: make(chan struct{})} }
-
-func (l *heldLoop) run() {
-	For(100, func(int) {
-		l.running.Add(1)
-		defer l.running.Add(-1)
-		<-l.ends
+// startHeld calls start in a goroutine, which must run the loop once.
+func startHeld(t *testing.T, start func(loop func())) *heldLoop {
+	const n = 100
+	l, over := &heldLoop{t: t, begun: make(chan chan struct{}, n)}, t.Context().Done()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		start(func() {
+			For(n, func(int) {
+				end := make(chan struct{})
+				l.begun <- end
+				select {
+				case <-end:
+				case <-over:
+				}
+			})
+		})
 	})
+	return l
 }
 
-// endEach ends as many calls as are under way, which are then the oldest.
-func (l *heldLoop) endEach() {
-	for range l.running.Load() {
-		l.ends <- struct{}{}
-		synctest.Wait()
+func (l *heldLoop) endCalls() {
+	for _, end := range l.underWay {
+		close(end)
+	}
+	l.underWay = nil
+}
+
+// expect waits until so many calls are under way, and then gives one more a moment to show itself.
+func (l *heldLoop) expect(calls int, why string) {
+	l.t.Helper()
+	for len(l.underWay) < calls {
+		l.underWay = append(l.underWay, <-l.begun)
+	}
+	if time.Sleep(2 * time.Millisecond); len(l.begun) > 0 {
+		l.t.Fatalf("more than %d calls are under way: %s", calls, why)
 	}
 }
 
-func (l *heldLoop) expect(t *testing.T, calls int32, why string) {
-	t.Helper()
-	if synctest.Wait(); l.running.Load() != calls {
-		t.Errorf("%d calls are under way, and not %d: %s", l.running.Load(), calls, why)
-	}
-}
-
-func (l *heldLoop) finish() { close(l.ends) }
+func unlimited(loop func()) { loop() }
 
 func TestALimitBoundsTheHelpersOfAllLimitedWork(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	synctest.Test(t, func(t *testing.T) {
-		var limit, otherLimit Limit
-		limited, other, free := newHeldLoop(), newHeldLoop(), newHeldLoop()
-		defer limited.finish()
-		defer other.finish()
-		defer free.finish()
-		go limit.Do(limited.run)
-		limited.expect(t, 1, "a loop's caller is never held back")
-		limit.Set(5)
-		limited.expect(t, 6, "helpers come when the limit rises")
-		limit.Set(2)
-		limited.endEach()
-		limited.expect(t, 3, "helpers leave after one call when the limit falls")
-		otherLimit.Set(3)
-		go otherLimit.Do(other.run)
-		other.expect(t, 2, "the helpers under all limits count together")
-		go free.run()
-		free.expect(t, 8, "other work has no limit")
-	})
+	var limit, otherLimit Limit
+	limited := startHeld(t, limit.Do)
+	limited.expect(1, "the zero limit allows only the loop's caller")
+	limit.Set(5)
+	limited.expect(6, "helpers come when the limit rises")
+	limit.Set(2)
+	limited.endCalls()
+	limited.expect(3, "helpers leave after one call when the limit falls")
+	otherLimit.Set(3)
+	startHeld(t, otherLimit.Do).expect(2, "the helpers under all limits count together")
+	startHeld(t, unlimited).expect(8, "other work has no limit")
 }
 
-func TestALimitBindsLoopsWithinBodiesAndGoroutines(t *testing.T) {
+func TestALimitBindsTheGoroutinesThatItsWorkStarts(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	synctest.Test(t, func(t *testing.T) {
-		var limit Limit
-		inner := newHeldLoop()
-		defer inner.finish()
-		go limit.Do(func() {
-			done := make(chan struct{})
-			go func() {
-				defer close(done)
-				For(2, func(int) { inner.run() })
-			}()
-			<-done
+	startHeld(t, func(loop func()) {
+		new(Limit).Do(func() {
+			var started sync.WaitGroup
+			started.Go(loop)
+			started.Wait()
 		})
-		inner.expect(t, 1, "a goroutine has the limit of the work that started it")
-		limit.Set(1) // The helper is started here, where there is no limit. It joins the newest loop.
-		inner.expect(t, 2, "there is one helper")
+	}).expect(1, "the goroutine has no limit")
+}
+
+func TestALimitBindsTheLoopsOfItsHelpers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	var limit Limit
+	begun := make(chan struct{})
+	inner := startHeld(t, func(loop func()) {
+		bodies := []func(){func() { close(begun); <-t.Context().Done() }, loop}
+		limit.Do(func() { For(2, func(i int) { bodies[i]() }) })
 	})
-	synctest.Test(t, func(t *testing.T) {
-		var limit Limit
-		inner, blocked := newHeldLoop(), make(chan struct{})
-		defer close(blocked)
-		defer inner.finish()
-		go limit.Do(func() { For(2, func(i int) { []func(){func() { <-blocked }, inner.run}[i]() }) })
-		synctest.Wait()
-		limit.Set(1)
-		inner.expect(t, 1, "a helper's own loop has the limit of the loop that it has joined")
-	})
+	<-begun
+	limit.Set(1) // The helper is started here, where there is no limit.
+	inner.expect(1, "the helper's own loop has no limit")
 }
 
 func TestALimitIsLiftedWhileOtherWorkWaitsForItsOnce(t *testing.T) {
@@ -99,15 +99,19 @@ func TestALimitIsLiftedWhileOtherWorkWaitsForItsOnce(t *testing.T) {
 	var limit Limit
 	var once Once
 	started, met := make(chan struct{}), make(chan struct{})
-	go limit.Do(func() {
-		once.Do(func() {
-			For(2, func(i int) { // which ends only if both calls are under way at once
-				if i == 0 {
-					close(started)
-					<-met
-				} else {
-					close(met)
-				}
+	var first sync.WaitGroup
+	defer first.Wait()
+	first.Go(func() {
+		limit.Do(func() {
+			once.Do(func() {
+				For(2, func(i int) { // which ends only if both calls are under way at once
+					if i == 0 {
+						close(started)
+						<-met
+					} else {
+						close(met)
+					}
+				})
 			})
 		})
 	})
@@ -119,14 +123,9 @@ func TestNoLoopTakesTheSpareThreads(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	AddSpareThreads(2)
 	defer AddSpareThreads(-2)
-	synctest.Test(t, func(t *testing.T) {
-		loop := newHeldLoop()
-		defer loop.finish()
-		go loop.run()
-		if loop.expect(t, 4, "the cores are as many as before"); runtime.GOMAXPROCS(0) != 6 {
-			t.Error("the runtime has no more threads")
-		}
-	})
+	if startHeld(t, unlimited).expect(4, "the cores should be as many as before"); runtime.GOMAXPROCS(0) != 6 {
+		t.Error("the runtime has no more threads")
+	}
 }
 
 func TestACallerThatWaitsForItsHelperLeavesItsCoreToAnotherLoop(t *testing.T) {

@@ -43,8 +43,10 @@ type entrant struct {
 	takes      float64 // see duty.Takes
 	background bool
 
-	paused bool // belongs to the lock
-	limit  parallel.Limit
+	limit parallel.Limit
+	// These belong to the lock. helpers is what the limit was last set to.
+	paused  bool
+	helpers int
 }
 
 func newCores(count int) *cores {
@@ -111,11 +113,10 @@ func (c *cores) change(f func()) {
 		helpers = max(left, 0)
 	}
 	for _, e := range c.entered {
-		if e.paused || e.background && (urgent || inLine > 0) {
-			e.limit.Set(0)
-		} else {
-			e.limit.Set(helpers)
+		if e.helpers = helpers; e.paused || e.background && (urgent || inLine > 0) {
+			e.helpers = 0
 		}
+		e.limit.Set(e.helpers)
 	}
 	c.changed.Broadcast()
 }

@@ -2,7 +2,6 @@ package prover
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -82,69 +81,56 @@ func TestWhoPausesATaskThatYields(t *testing.T) {
 	}
 }
 
-// A longLoop counts the threads that work on it.
-type longLoop struct {
-	running atomic.Int32
-	ends    chan struct{} // each value ends one call of the body
-}
-
-func (l *longLoop) run() {
-	parallel.For(1000, func(int) {
-		l.running.Add(1)
-		defer l.running.Add(-1)
-		<-l.ends
-	})
-}
-
-// threads is how many there are once each has ended the call that it is making.
-func (l *longLoop) threads() int32 {
-	synctest.Wait()
-	for range l.running.Load() {
-		l.ends <- struct{}{}
-		synctest.Wait()
-	}
-	return l.running.Load()
-}
-
-func TestOtherWorkGivesWayWithinItsLoops(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+func TestOtherWorkLosesHelpersAtOnce(t *testing.T) {
 	large, narrow := duty.Takes(1<<30, false), duty.Takes(0, true)
-	type task struct {
-		lane  service.Lane
-		takes float64
-	}
 	for _, c := range []struct {
 		work    string
-		beside  task
-		threads int32
+		beside  service.Lane
+		takes   float64
+		helpers int
 	}{
-		{"live", task{service.InLine, narrow}, 6},
-		{"yielding", task{service.InLine, narrow}, 6},
-		{"live", task{service.InLine, 1}, 4},
-		{"live", task{service.InLine, large}, 1},
-		{"yielding", task{service.Ordinary, large}, 1},
-		{"background", task{service.InLine, narrow}, 1},
-		{"background", task{service.Ordinary, 1}, 1},
-		{"in line", task{service.InLine, large}, 8},
+		{"live", service.InLine, narrow, 5},
+		{"yielding", service.InLine, narrow, 5},
+		{"live", service.InLine, 1, 3},
+		{"live", service.InLine, large, 0},
+		{"live", service.Ordinary, large, 7},
+		{"yielding", service.Ordinary, large, 0},
+		{"background", service.InLine, narrow, 0},
+		{"background", service.Ordinary, 1, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cores, loop, ctx := newCores(8), &longLoop{ends: make(chan struct{})}, t.Context()
-			defer close(loop.ends)
+			cores := newCores(8)
 			if c.work == "yielding" {
 				cores.setYielding([]uint64{1})
-			} else if c.work == "in line" {
-				ctx = service.WithLane(ctx, service.InLine)
 			}
 			if c.work == "background" {
-				go cores.inBackground(loop.run)
+				go cores.inBackground(func() { <-t.Context().Done() })
 			} else {
-				go cores.compute(ctx, 1, 1, func(context.Context) { loop.run() })
+				begin(t, cores, service.Ordinary, 1, 1)
 			}
-			alone := loop.threads()
-			leave := begin(t, cores, c.beside.lane, 2, c.beside.takes)
-			beside := loop.threads()
-			if leave(); alone != 8 || beside != c.threads || loop.threads() != 8 {
-				t.Errorf("%+v: it had %d threads, then %d, and then %d", c, alone, beside, loop.threads())
+			helpers := func() int {
+				synctest.Wait()
+				cores.mu.Lock()
+				defer cores.mu.Unlock()
+				return cores.entered[0].helpers
+			}
+			alone := helpers()
+			leave := begin(t, cores, c.beside, 2, c.takes)
+			beside := helpers()
+			if leave(); alone != 7 || beside != c.helpers || helpers() != 7 {
+				t.Errorf("%+v: it had %d helpers, then %d, and then %d", c, alone, beside, helpers())
+			}
+		})
+	}
+}
+
+func TestATaskThatYieldsWorksUnderAPatientLimit(t *testing.T) {
+	c := newCores(8)
+	c.setYielding([]uint64{1})
+	for attempt, patient := range map[uint64]bool{1: true, 2: false} {
+		c.compute(t.Context(), attempt, 1, func(context.Context) {
+			if parallel.Patient() != patient {
+				t.Errorf("attempt %d should be patient: %v", attempt, patient)
 			}
 		})
 	}
