@@ -244,7 +244,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1500 --duration=50s --deadline=20s --width=2048 --layers=16 --versions=1 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
-	Edits: []Edit{{"internal/role/scheduler/admission/admission.go", "; short > 0 {", "; false && !inLine {"}},
+	Edits: []Edit{{"internal/role/scheduler/admission/admission.go", "; short > 0 {", "; false && short > 0 {"}},
 }, {
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
