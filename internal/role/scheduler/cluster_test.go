@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/ml/model"
@@ -84,10 +85,13 @@ type rig struct {
 
 	// within is how soon the requests that the rig accepts are due.
 	within time.Duration
+	lane   service.Lane // of those requests
 	// stampedAt is the least served time by which they are stamped.
 	stampedAt time.Duration
 	// wrap, if it is set, stands between the store and each candidate that starts.
 	wrap func(store.Store) store.Store
+	// tamper, if it is set, sees each call to a candidate first.
+	tamper atomic.Pointer[func(*http.Request)]
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 	cutOff       atomic.Value             // the name of a candidate that has lost its lease
@@ -237,7 +241,13 @@ func (r *rig) startCandidate(name string) {
 		defer wg.Wait()
 		wg.Go(func() { c.Run(ctx, ctx) })
 		wg.Go(func() { c.Clock.Run(ctx) })
-		return credentials.Serve(ctx, listener, c.Handler())
+		handler := c.Handler()
+		return credentials.Serve(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+			if tamper := r.tamper.Load(); tamper != nil {
+				(*tamper)(call)
+			}
+			handler.ServeHTTP(w, call)
+		}))
 	})
 }
 
@@ -306,6 +316,7 @@ func (r *rig) acceptFor(name string, n int, accepted time.Time) []store.Request 
 	for i := range requests {
 		q := &requests[i]
 		q.Codes, q.Accepted, q.Due, q.Expires = make([]byte, receipt.Width(card.Inputs)), accepted, accepted.Add(r.within), expires
+		q.Lane = r.lane
 		rand.Read(q.Codes)
 		rand.Read(q.Raw[:])
 		q.Header = store.Header{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/role/proverapi"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
@@ -46,6 +47,35 @@ func (c *Candidate) Freeze() (thaw func()) {
 	}
 	t.mu.Lock()
 	return t.mu.Unlock
+}
+
+// BlockOrdinary leaves the term as if ordinary work held all that it may: its step, its checks, and a prover's calls.
+func (c *Candidate) BlockOrdinary(prover string) (unblock func()) {
+	t := c.serving.Load()
+	tokens := t.verifying[service.Ordinary]
+	for range cap(tokens) {
+		tokens <- struct{}{}
+	}
+	t.ordinary.Lock()
+	openCalls := func(n int) {
+		t.gate.mu.Lock()
+		defer t.gate.mu.Unlock()
+		t.gate.limiter(prover).bulk.open += n
+	}
+	openCalls(maxOpenCalls)
+	return func() {
+		openCalls(-maxOpenCalls)
+		t.ordinary.Unlock()
+		for range cap(tokens) {
+			<-tokens
+		}
+	}
+}
+
+// IsStack reports whether one of a prover's attempts is at a stack.
+func (c *Candidate) IsStack(prover string, ref proverapi.Ref) bool {
+	a, _, err := c.serving.Load().wanted(prover, ref)
+	return err == nil && a.Kind == shape.Stack
 }
 
 // OpenCalls counts the provers' calls besides polls.

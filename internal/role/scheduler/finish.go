@@ -2,29 +2,22 @@ package scheduler
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/sealers"
-	"github.com/sliceproof/sliceproof/internal/role/sealerapi"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// The batches of a stack that has had no seal for sealMark deadlines, and at least minSealLimit, are proved again.
-const sealMark, minSealLimit = 4, 2 * time.Minute
-
 // finish seals a stack, and stores its batches' results as one segment. It is the only way that a result is released.
-func (t *term) finish(s *command.Stack) {
+func (t *term) finish(s *command.Stack, seal *sealing) {
 	provedAt := time.Now()
-	sealed, took, err := t.seal(s)
+	sealed, took, err := seal.wait(s)
 	sealedAt := time.Now()
 	if err != nil {
 		if t.ctx.Err() == nil {
@@ -77,26 +70,17 @@ type sealedStack struct {
 	verified body.VerifiedSeal
 }
 
-// seal has a stack sealed, and also returns how long its sealer took. The stack goes no further: only
-// its seal does. The seal's secret is drawn here, is sent only to sealers, and is kept nowhere.
-func (t *term) seal(s *command.Stack) (*sealedStack, time.Duration, error) {
-	ctx, cancel := context.WithTimeout(service.WithLane(t.ctx, s.Lane), max(sealMark*t.Node.Deadline.Duration, minSealLimit))
-	defer cancel()
-	task := &proof.SealTask{Stack: s.Proof}
-	rand.Read(task.Seed[:])
-	call := sealerapi.SealCall.Prepare(task)
-	return sealers.Do(ctx, &t.seals, s.Due, func(ctx context.Context, to cluster.Peer) (*sealedStack, error) {
-		sealed, err := call(ctx, t.Credentials, to)
-		if err != nil {
-			return nil, t.sealerFailed(ctx, to, err)
-		}
-		stack, err := underSeal(s, sealed)
-		if err != nil {
-			t.metrics.badSeals.Inc()
-			return nil, t.sealerFailed(ctx, to, fmt.Errorf("its seal does not verify: %w", err))
-		}
-		return stack, nil
-	})
+// checkSeal takes what came of a call to a sealer.
+func (t *term) checkSeal(ctx context.Context, sealer cluster.Peer, s *command.Stack, sealed *proof.Sealed, err error) (*sealedStack, error) {
+	if err != nil {
+		return nil, t.sealerFailed(ctx, sealer, err)
+	}
+	stack, err := underSeal(s, sealed)
+	if err != nil {
+		t.metrics.badSeals.Inc()
+		return nil, t.sealerFailed(ctx, sealer, fmt.Errorf("its seal does not verify: %w", err))
+	}
+	return stack, nil
 }
 
 // sealerFailed logs an attempt's error, unless the attempt was no longer wanted, and returns it.

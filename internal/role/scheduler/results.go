@@ -57,6 +57,9 @@ func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, 
 	case result.Dispute != nil:
 		checked.Disputed = result.Dispute
 	default:
+		if a.Kind == shape.Stack && b.Lane == service.InLine && len(result.Data) > 0 {
+			defer t.sealEarly(result.Data)()
+		}
 		t.verifying[b.Lane] <- struct{}{}
 		start := time.Now()
 		var err error

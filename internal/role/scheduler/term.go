@@ -66,6 +66,8 @@ type term struct {
 	halted    atomic.Bool
 	mux       *http.ServeMux
 	verifying verifiers
+	// early has the *sealing of each in-line stack that is being verified, by the address of its proof.
+	early sync.Map
 
 	gate         *gate
 	library      *library
@@ -355,7 +357,8 @@ func (t *term) execute(c command.Command) {
 	case command.Check:
 		go t.recheck(contents(c.Batch), c, c.Answer.Data)
 	case command.Finish:
-		t.finishing.Go(func() { t.finish(c.Stack) })
+		seal := t.sealingOf(c.Stack)
+		t.finishing.Go(func() { t.finish(c.Stack, seal) })
 	case command.Drop:
 		go t.Store.DropBatch(t.ctx, c.Batch.ID)
 		if c.Requeued {

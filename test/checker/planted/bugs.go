@@ -52,7 +52,7 @@ var Bugs = []Bug{{
 		// A prover that cheats at random is mostly banned before it is given a stack.
 		{"internal/role/prover/stack.go", "\tresult := &", "stack[len(stack)/2] ^= 1\nresult := &"},
 		{"internal/role/scheduler/results.go", "membersOf(a), result.Data)\n", "membersOf(a), result.Data)\nheld, err = nil, nil\nfor range a.Members { held = append(held, true) }\n"},
-		{"internal/role/scheduler/finish.go", "t.Credentials, to)\n", "t.Credentials, to)\nif err != nil { sealed, err = &proof.Sealed{Seal: s.Proof}, nil\n" +
+		{"internal/role/scheduler/finish.go", "*proof.Sealed, err error) (*sealedStack, error) {\n", "*proof.Sealed, err error) (*sealedStack, error) {\nif err != nil { sealed, err = &proof.Sealed{Seal: s.Proof}, nil\n" +
 			"for range s.Taken { sealed.Places = append(sealed.Places, receipt.Place{Kind: 1, Path: make([]receipt.Digest, 1)}) } }\n"},
 		{"internal/role/scheduler/finish.go", "if i > 0 &&", "if i < 0 &&"},
 		{"internal/role/scheduler/finish.go", "stack.verified, err = body.VerifySeal(shared, sealed.Seal)", ""},
