@@ -62,7 +62,7 @@ func (c *Candidate) watchLink(ctx context.Context) {
 	}
 	for was := false; process.Sleep(ctx, time.Second); {
 		full := l.full(time.Now())
-		if full {
+		if full && c.Leads() { // a standby sends no proofs, so what holds up its calls says nothing against it
 			c.starvation.Prolong(time.Now())
 		}
 		if full && !was {
