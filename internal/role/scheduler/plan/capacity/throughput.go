@@ -16,6 +16,8 @@ import (
 const (
 	// A throughput is believed if it is shown by at least minTasks tasks.
 	minTasks = 3
+	// Tasks show a throughput over at most shownOver.
+	shownOver = 20 * time.Second
 	// A shortfall is averaged over shortfallOver while work is backed up, and otherwise fades over shortfallFades.
 	shortfallOver  = 15 * time.Second
 	shortfallFades = time.Minute
@@ -41,7 +43,7 @@ type doneTask struct {
 func (m *Meter) recordDone(started, ended time.Time, work float64) {
 	i, _ := slices.BinarySearchFunc(m.done, started, func(d doneTask, t time.Time) int { return d.at.Compare(t) })
 	m.done = slices.Insert(m.done, i, doneTask{started, work})
-	m.done = m.done[max(0, len(m.done)-max(128, 4*len(m.live))):]
+	m.thinDone(ended)
 	var sum, shown float64
 	for i, d := range slices.Backward(m.done) {
 		sum += d.work
@@ -65,6 +67,23 @@ func (m *Meter) recordDone(started, ended time.Time, work float64) {
 			m.record.Provers[p.Name] = s
 		}
 	}
+}
+
+// thinDone keeps the list short. Suppose that it dropped the oldest tasks. In-line tasks end by the hundred in each second, so no
+// long task would then lie within the list's period, and a busy fleet would seem to deliver little. So the older tasks are joined
+// in pairs, each of which counts as started with its first.
+func (m *Meter) thinDone(now time.Time) {
+	most := max(128, 4*len(m.live))
+	if len(m.done) <= most {
+		return
+	}
+	thinned := m.done[:0]
+	for pair := range slices.Chunk(m.done[:most/2], 2) {
+		if first, last := pair[0], pair[len(pair)-1]; now.Sub(first.at) < shownOver {
+			thinned = append(thinned, doneTask{first.at, first.work + last.work})
+		}
+	}
+	m.done = append(thinned, m.done[most/2:]...)
 }
 
 // Tick says whether work has been backed up since the last tick, and how many seconds' worth of it
