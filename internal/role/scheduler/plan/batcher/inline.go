@@ -28,7 +28,7 @@ func (c *Batcher) closeConvoys(l line) {
 		c.waiting[p.waiting()], overdue = why, overdue || nearDeadline
 		open, batches = append(open, p), append(batches, convoy.Batch{
 			Requests: p.waiting().Len(), Flow: p.waiting().Flow(c.clock.Now), Age: c.clock.Since(p.accepted).Seconds(), Wait: c.wait(p).Seconds(),
-			Classes: p.menu().ForConvoys(), Leads: p.version.Leads, Held: why != Filling && !nearDeadline,
+			Open: c.clock.Since(p.waiting().Opened()).Seconds(), Classes: p.menu().ForConvoys(), Leads: p.version.Leads, Held: why != Filling && !nearDeadline,
 		})
 	}
 	c.dispatcher.SetConvoyQueues(versions)

@@ -10,8 +10,8 @@ import (
 const ConvoyShare = 0.65
 
 // answerTime is the seconds in which a gateway and a client parse a request, and verify its result. The gateway must also hear of
-// the result and fetch it, which takes about as long as storing it did.
-const answerTime = 0.04
+// the result and fetch it. The farthest gateway, whose callers are the slowest, takes fetchTime times as long as storing it did.
+const answerTime, fetchTime = 0.04, 1.5
 
 // Convoys describes the cluster to a planner of convoys, which plans once in each tick.
 func (m *Meter) Convoys(tick float64) *convoy.Cluster {
@@ -20,7 +20,7 @@ func (m *Meter) Convoys(tick float64) *convoy.Cluster {
 		cost := m.stacking(size) + m.Sealing(size) + m.Finishing(size, 0)
 		stacks = append(stacks, convoy.Stack{Units: size.Units, Time: m.StackTime(size), Cost: cost})
 	}
-	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + m.Storing(0), Tick: tick}
+	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + fetchTime*m.Storing(0), Tick: tick}
 }
 
 // StackTime is the seconds from a stack's leaving until its results are stored, if nothing is in its way.

@@ -28,8 +28,11 @@ const (
 	lateness = 3.0
 	// For the same reason a batch stays open for at least minOpen of the time that its quickest way takes, even if that makes it late. So slower steps make fewer convoys.
 	minOpen = 0.6
-	// The margin is so many of the steps' deviations.
-	deviations = 3.0
+	// But steps may be slow only because the nodes are far apart. So a batch may close sooner while all the versions could do so with
+	// spareShare of the provers' time. Below leastOpen of its quickest way, twice the convoys would gain its callers next to nothing.
+	spareShare, leastOpen = 0.4, 0.2
+	// The margin is so many of the steps' deviations. Their times have a long tail, so that is about their slowest fiftieth.
+	deviations = 4.0
 )
 
 // A Batch is one version's open batch.
@@ -39,6 +42,8 @@ type Batch struct {
 	Flow float64
 	// Age is how long the first request has waited, and Wait the time in which it is due.
 	Age, Wait float64
+	// Open is how long the scheduler has had the batch. Age is longer by the time that the first request took to be recorded.
+	Open float64
 	// Classes are those in which the batch could close.
 	Classes []Class
 	// Leads is how the version's leads have compared with their forecasts.
@@ -166,11 +171,10 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 		b := &batches[m.Batch]
 		members[i].Lead = max(b.Classes[m.Class].Lead, busy)
 		lead, deviation := b.Leads.Of(members[i].Lead)
-		plan.Patience = max(plan.Patience, lead+(deviations+1)*deviation)
+		plan.Patience = max(plan.Patience, lead+deviations*deviation)
 		path, left = max(path, lead+stack+deviations*math.Hypot(deviation, stackDeviation)+c.Answer), min(left, b.Wait-b.Age)
 	}
-	first := &batches[members[0].Batch]
-	plan.CloseIn = max(left-path, minOpen*c.quickestWay(first)-first.Age, 0)
+	plan.CloseIn = max(left-path, c.mustStayOpen(&batches[members[0].Batch], len(batches)), 0)
 	for i, m := range members {
 		members[i].Late = 0
 		if b := &batches[m.Batch]; b.Age+plan.CloseIn+path > b.Wait+c.Tick {
@@ -180,13 +184,17 @@ func (c *Cluster) schedule(batches []Batch, members []Member) (_ Convoy, fits bo
 	return plan, units <= c.Shared
 }
 
-// quickestWay is the least mean time from a batch's closing to its answers. It is the same in every plan, or a slower plan would
-// stay open for longer, and so seem cheaper. It has no margin, or one slow moment would keep the next batches open for long.
-func (c *Cluster) quickestWay(b *Batch) float64 {
+// mustStayOpen is how much longer one of so many batches stays open, even if that makes it late. It goes by the batch's quickest way:
+// the least mean time from its closing to its answers. That is the same in every plan, or a slower plan would stay open for
+// longer, and so seem cheaper. It has no margin, or one slow moment would keep the next batches open for long.
+func (c *Cluster) mustStayOpen(b *Batch, batches int) float64 {
 	class := slices.MinFunc(b.Classes, func(a, b Class) int { return cmp.Compare(a.Lead, b.Lead) })
+	alone := c.stackFor(class.Units)
 	lead, _ := b.Leads.Of(class.Lead)
-	stack, _ := c.Times.Of(c.stackFor(class.Units).Time)
-	return lead + stack + c.Answer
+	stack, _ := c.Times.Of(alone.Time)
+	busy := class.Busy * (class.Cost + alone.Cost) / class.Cost // with a stack of its own
+	way, affordable := lead+stack+c.Answer, float64(batches)*busy/spareShare
+	return max(min(minOpen*way-b.Age, affordable-b.Open), leastOpen*way-b.Open)
 }
 
 func (c *Cluster) stackFor(units int) Stack {

@@ -23,17 +23,17 @@ func steady() (s Spread) {
 	return s
 }
 
-// small is a batch of a model that is ready for its stack in 0.05 s.
+// small is a batch of a model that is ready for its stack in 0.05 s, on six provers.
 func small(age, flow float64) Batch {
 	return Batch{
-		Requests: 1 + int(age*flow), Flow: flow, Age: age, Wait: 1, Leads: steady(),
-		Classes: []Class{{Rows: 16, Units: 1, Lead: 0.05, Cost: 0.05}, {Rows: 256, Units: 1, Lead: 0.06, Cost: 0.06}},
+		Requests: 1 + int(age*flow), Flow: flow, Age: age, Open: age, Wait: 1, Leads: steady(),
+		Classes: []Class{{Rows: 16, Units: 1, Lead: 0.05, Busy: 0.05 / 6, Cost: 0.05}, {Rows: 256, Units: 1, Lead: 0.06, Busy: 0.06 / 6, Cost: 0.06}},
 	}
 }
 
 // dear is a batch that can't be on time.
 func dear(age float64) Batch {
-	return Batch{Requests: 40, Flow: 75, Age: age, Wait: 1, Leads: steady(), Classes: []Class{{Rows: 256, Units: 2, Lead: 1.2, Cost: 4}}}
+	return Batch{Requests: 40, Flow: 75, Age: age, Open: age, Wait: 1, Leads: steady(), Classes: []Class{{Rows: 256, Units: 2, Lead: 1.2, Busy: 4.0 / 6, Cost: 4}}}
 }
 
 func slow(b Batch) Batch {
@@ -110,6 +110,21 @@ func TestSlowerStepsNeverMultiplyTheConvoys(t *testing.T) {
 		if stacks := stacksASecond(longer); stacks > 6 {
 			t.Fatalf("with steps that take %.2f s longer there are %.1f stacks a second, against %.1f", longer, stacks, stacksASecond(0))
 		}
+	}
+}
+
+// Distant stores put half a second just out of reach.
+func TestOnlyALargeClusterClosesEarlyForATargetOutOfReach(t *testing.T) {
+	open := func(provers, wait float64) float64 {
+		c, b := steadyCluster(), small(0, 400)
+		c.Answer, b.Wait, b.Classes = 0.2, wait, []Class{{Rows: 256, Units: 1, Lead: 0.06, Busy: 0.06 / provers, Cost: 0.06}}
+		return c.Plan(slices.Repeat([]Batch{b}, 6)).CloseIn
+	}
+	if few, many := open(6, 0.5), open(48, 0.5); few < 0.29 || many > 0.11 {
+		t.Errorf("a batch stays open for %.2f s on 6 provers, and for %.2f s on 48", few, many)
+	}
+	if least := open(1000, 0.01); least < 0.09 {
+		t.Errorf("under a target of 10 ms a batch stays open for only %.3f s", least)
 	}
 }
 

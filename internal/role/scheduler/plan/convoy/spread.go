@@ -5,7 +5,7 @@ import "math"
 const (
 	// A Spread averages over its last memory samples. Before it has any, it takes a step to deviate by firstDeviation of its forecast.
 	memory         = 16
-	firstDeviation = 0.15
+	firstDeviation = 0.2
 	// The first guess counts for firstSamples samples.
 	firstSamples = 3
 )

@@ -116,7 +116,7 @@ func (q *Queue) Take(tier, from Tier, n int) *Group {
 		}
 		members = append(members, w.requests[:taken]...)
 		clear(w.requests[:taken])
-		w.requests, w.continues = w.requests[taken:], w.continues || l <= tier
+		w.requests, w.continues, w.opened = w.requests[taken:], w.continues || l <= tier, w.heard
 	}
 	return q.group(first, members)
 }

@@ -43,6 +43,7 @@ type Waiting struct {
 	groups   int // that are being proved
 
 	heard, fed time.Time // when a request last joined, and a job's line
+	opened     time.Time // when the waiting requests began to gather
 	// taken is when the newest request that has left was accepted. continues says that the
 	// waiting ones began to come before it had its result.
 	taken     time.Time
@@ -52,7 +53,7 @@ type Waiting struct {
 func (w *Waiting) add(now time.Time, r *request) {
 	i := len(w.requests)
 	if i == 0 {
-		w.continues = w.groups > 0
+		w.continues, w.opened = w.groups > 0, now
 	} else if w.Due(i - 1).After(r.Due) {
 		i = w.dueBy(r.Due)
 	}
@@ -91,6 +92,9 @@ func (w *Waiting) Len() int { return len(w.requests) }
 
 // Accepted is when a request was accepted.
 func (w *Waiting) Accepted(i int) time.Time { return w.requests[i].Accepted }
+
+// Opened is when the first request joined, or about when a batch left it behind.
+func (w *Waiting) Opened() time.Time { return w.opened }
 
 // Fed is when a job's line last joined.
 func (w *Waiting) Fed() time.Time { return w.fed }
