@@ -23,7 +23,7 @@ func (in *Intake) Within(class service.Class, version store.Version) time.Durati
 // sooner leaves a sender 15% of an in-line target, for starting a process or for a long link. It shortens no other wait, since
 // a tenant could otherwise put its own requests in line.
 func (in *Intake) sooner(within time.Duration) time.Duration {
-	if within <= service.InLineWait {
+	if within <= service.InLineWait && within < in.Target {
 		return within * 85 / 100
 	}
 	return within
