@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -19,7 +20,7 @@ func init() {
 type activateCmd struct {
 	Name          string         `arg:"" help:"The model's name."`
 	Commitment    receipt.Digest `arg:"" help:"The version's commitment."`
-	TargetLatency *time.Duration `placeholder:"D" help:"How long the name's live requests may wait. A longer time makes a quiet model cheaper. It lasts through later switches, and 0 restores the cluster's."`
+	TargetLatency *time.Duration `placeholder:"D" help:"How long the name's live requests may wait, from 500ms. A longer time makes a quiet model cheaper. It lasts through later switches, and 0 restores the cluster's."`
 	Tenants       *nameList      `placeholder:"A,B" help:"A canary: switch only these tenants. A later switch without this flag ends it."`
 	clusterFlags
 }
@@ -27,8 +28,8 @@ type activateCmd struct {
 func (c *activateCmd) Run(ctx context.Context, con *console) error {
 	var options []client.SwitchOption
 	if c.TargetLatency != nil {
-		if *c.TargetLatency != 0 && *c.TargetLatency < time.Second {
-			return usageError(errors.New("--target-latency must be at least 1s, or 0 for the cluster's"))
+		if *c.TargetLatency != 0 && *c.TargetLatency < service.LeastTarget {
+			return usageError(errors.New("--target-latency must be at least 500ms, or 0 for the cluster's"))
 		}
 		options = append(options, client.TargetLatency(*c.TargetLatency))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/base/durable"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/importer"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
@@ -197,8 +198,8 @@ func (c *benchCmd) plan() (deploy.Plan, error) {
 		plan.Provers = 0
 	}
 	if c.InLine > 0 {
-		if plan.TargetLatency = c.ClusterTarget; c.TargetLatency < time.Second {
-			return plan, errors.New("with --in-line, --target-latency must be at least 1s")
+		if plan.TargetLatency = c.ClusterTarget; c.TargetLatency < service.LeastTarget {
+			return plan, errors.New("with --in-line, --target-latency must be at least 500ms")
 		}
 	}
 	if err := errors.Join(c.place(&plan), plan.Check()); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/tool/load"
 )
@@ -29,8 +30,8 @@ func (f inLineFlags) addTo(t *load.Traffic) error {
 	if len(f.Beside) > 0 && f.InLine == 0 {
 		return errors.New("--beside needs --in-line")
 	}
-	if f.BesideTarget != 0 && f.BesideTarget < time.Second {
-		return errors.New("--beside-target must be at least 1s")
+	if f.BesideTarget != 0 && f.BesideTarget < service.LeastTarget {
+		return errors.New("--beside-target must be at least 500ms")
 	}
 	for _, way := range slices.Sorted(maps.Keys(f.Beside)) {
 		if rate := f.Beside[way]; !slices.Contains(load.Ways(), way) || !(rate > 0 && rate <= 1e6) {

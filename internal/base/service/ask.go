@@ -9,6 +9,9 @@ import (
 // InLineWait is the longest target latency of a name whose callers are taken to wait on the line for their results.
 const InLineWait = 2 * time.Second
 
+// LeastTarget is the shortest target latency that a name may have.
+const LeastTarget = 500 * time.Millisecond
+
 // An Ask is for room for some of one tenant's requests, all or none.
 type Ask struct {
 	Tenant string

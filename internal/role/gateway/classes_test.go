@@ -25,6 +25,8 @@ func TestARequestIsRecordedWithItsClassAndDueTime(t *testing.T) {
 	g.call(alice, "PUT /v1/requests/live", claim("1, 2")).is(202)
 	g.call(alice, "PUT /v1/requests/live", inClass("standard", claim("1, 2"))).is(202) // no conflict, and the first stands
 	activate(`, "target_latency_seconds": 1e18`).is(400, "deadline")
+	activate(`, "target_latency_seconds": 0.4`).is(400, "500ms")
+	activate(`, "target_latency_seconds": 0.5`).is(200)
 	activate(`, "target_latency_seconds": 2`).is(200)
 	activate("").is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"target_latency_seconds":2`)

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/catalog"
@@ -313,8 +314,8 @@ func (h *Handler) target(ctx context.Context, name string, v api.Version) (time.
 		}
 		return fresh.Active[name].Target, nil
 	}
-	if seconds := *v.TargetLatency; seconds != 0 && (seconds < 1 || seconds > h.Deadline.Seconds()) {
-		return 0, problem.New(problem.Invalid, "target_latency_seconds: must be from 1s to the deadline of %v, or 0 for the cluster's", h.Deadline)
+	if seconds := *v.TargetLatency; seconds != 0 && (seconds < service.LeastTarget.Seconds() || seconds > h.Deadline.Seconds()) {
+		return 0, problem.New(problem.Invalid, "target_latency_seconds: must be from 500ms to the deadline of %v, or 0 for the cluster's", h.Deadline)
 	}
 	return time.Duration(*v.TargetLatency * float64(time.Second)), nil
 }
