@@ -149,6 +149,9 @@ func TestClaimsGetThroughASlowerUplink(t *testing.T) {
 type buffer struct{ drainTime time.Duration }
 
 func (b buffer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Body == nil { // a probe
+		return nil, errors.ErrUnsupported
+	}
 	io.Copy(io.Discard, r.Body)
 	if !process.Sleep(r.Context(), b.drainTime) {
 		return nil, r.Context().Err()

@@ -47,6 +47,13 @@ func (c *Client) WitnessedCheckpoint(ctx context.Context) ([]byte, error) {
 	return a.body, nil
 }
 
+// LacksWitnesses reports whether the network says that it has no witness. Unlike WitnessedCheckpoint it has none asked, so a caller
+// can find out while it waits for its results.
+func (c *Client) LacksWitnesses(ctx context.Context) bool {
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/checkpoint", few: true})
+	return err == nil && a.header.Get(api.HeaderWitnesses) == "0"
+}
+
 // Date returns an inclusion file under a cosigned checkpoint, such as WitnessedCheckpoint's or one that was kept years ago.
 // It returns logproof.ErrNotIncluded if that checkpoint does not cover the file's outcome.
 func (c *Client) Date(ctx context.Context, inclusion, checkpoint []byte) ([]byte, error) {

@@ -49,7 +49,7 @@ func (gs *gateways) hedge(ctx context.Context, g *gateway, c call) (_ attempt, i
 	var sent atomic.Bool
 	rivals := make(chan attempt, 1)
 	overdue := time.AfterFunc(c.overdueAfter(), func() {
-		second := attempt{by: gs.rival(g), err: errOutrun}
+		second := attempt{by: gs.rival(g, c), err: errOutrun}
 		if second.by != nil && !gs.link.thin() && g.racing.CompareAndSwap(false, true) {
 			defer g.racing.Store(false)
 			sent.Store(true)
@@ -82,10 +82,10 @@ func (c call) overdueAfter() time.Duration {
 	return overdueTime
 }
 
-// rival returns the best gateway but g, or nil. It must have answered a probe lately, or the race could last as long as its own fault.
-func (gs *gateways) rival(g *gateway) *gateway {
-	for _, other := range gs.order(call{}, nil) {
-		if other != g && other.failedAt.Load() == 0 && recent(other.promptAt.Load()) {
+// rival returns the best gateway but g, or nil. It must be at worst far, and have answered a probe lately, or the race could last as long as its own fault.
+func (gs *gateways) rival(g *gateway, c call) *gateway {
+	for _, other := range gs.order(c, nil) {
+		if other != g && gs.drawbacks(other, c) <= isFar && recent(other.promptAt.Load()) {
 			return other
 		}
 	}

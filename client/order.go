@@ -41,7 +41,7 @@ func (gs *gateways) drawbacks(g *gateway, c call) (sum int) {
 			sum += reason
 		}
 	}
-	add(isFar, g.far.Load())
+	add(isFar, time.Now().UnixNano() < g.farUntil.Load())
 	add(isStarved, g.starved.Load())
 	add(hasFailed, g.failedAt.Load() != 0)
 	if c.submission {

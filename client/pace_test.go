@@ -236,3 +236,14 @@ func TestJobsLeaveSomeCoresWhileThereAreInLineCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestANewClientsFirstLiveRequestGoesToTheNearGateway(t *testing.T) {
+	for i := range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := &counted{roundTrip: 5 * time.Millisecond}, &counted{roundTrip: 35 * time.Millisecond}
+			if err := reach(t, far.remote(), near.remote()).send(inLine(t), call{path: fmt.Sprint("/v1/requests/", i)}); err != nil || far.calls.Load() > 0 {
+				t.Errorf("the far gateway had %d calls: %v", far.calls.Load(), err)
+			}
+		})
+	}
+}

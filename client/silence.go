@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,10 +27,16 @@ var errSilent = errors.New("the gateway has fallen silent or lost its stores, th
 // settleTime is how long the gateways are probed before their distances count. The first probe may include a handshake.
 const settleTime = 4 * pulse.Every
 
+// surveyTime bounds a survey, and how long its one probe of each gateway then counts. Any wait brings the regular probes' verdict before then.
+const surveyTime = time.Second
+
 // silence ends the attempts at silent gateways. It is safe for concurrent use.
 type silence struct {
 	all  []*gateway
 	link *linkGauge
+
+	// surveyed begins the survey, once, and returns a channel that is closed at its end.
+	surveyed func() <-chan struct{}
 
 	mu   sync.Mutex
 	open map[*watchdog]*gateway
@@ -37,14 +44,28 @@ type silence struct {
 	stop context.CancelFunc
 }
 
+func newSilence(all []*gateway, link *linkGauge) *silence {
+	s := &silence{all: all, link: link, open: map[*watchdog]*gateway{}}
+	s.surveyed = sync.OnceValue(func() <-chan struct{} {
+		done := make(chan struct{})
+		go s.survey(done)
+		return done
+	})
+	return s
+}
+
 // probePulse takes any refusal but a server's error as an answer, since a proxy may bar the path.
 func probePulse(ctx context.Context, g *gateway) error {
+	return g.askPulse(ctx, g.others[service.InLine])
+}
+
+func (g *gateway) askPulse(ctx context.Context, via *http.Client) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/v1/pulse", nil)
 	if err != nil {
 		return err
 	}
 	asked := time.Now()
-	response, err := g.others[service.InLine].Do(request)
+	response, err := via.Do(request)
 	if err != nil {
 		return err
 	}
@@ -96,7 +117,7 @@ func (s *silence) watch(ctx context.Context) {
 			}
 		}
 		if time.Since(began) > settleTime {
-			s.markFar(pulse.Near(pulses))
+			s.markFar(pulse.Near(pulses), math.MaxInt64)
 		}
 		for i, suspect := range pulse.Suspects(pulses) {
 			// A probe waits behind the long answers on its connection, and on a thin link behind all answers.
@@ -107,10 +128,34 @@ func (s *silence) watch(ctx context.Context) {
 	}
 }
 
-// markFar marks the gateways that are not near, provided that some gateway is.
-func (s *silence) markFar(near []bool) {
+// survey finds the near gateways before a client's first live submission. A process that makes one call would otherwise choose by
+// chance, and pay a far gateway's round trip eight times or so, for its handshakes and its seal. The probes open the submissions' own
+// connections, so they cost only one round trip to the nearest gateway, and pulse.FarBy.
+func (s *silence) survey(done chan<- struct{}) {
+	defer close(done)
+	ctx, stop := context.WithTimeout(context.Background(), surveyTime)
+	defer stop()
+	near := make([]bool, len(s.all))
+	var probing sync.WaitGroup
 	for i, g := range s.all {
-		g.far.Store(!near[i] && slices.Contains(near, true))
+		probing.Go(func() {
+			if near[i] = g.askPulse(ctx, g.submissions[service.InLine]) == nil; near[i] {
+				time.AfterFunc(pulse.FarBy, stop)
+			}
+		})
+	}
+	probing.Wait()
+	s.markFar(near, time.Now().Add(surveyTime).UnixNano())
+}
+
+// markFar marks the gateways that are not near, provided that some gateway is.
+func (s *silence) markFar(near []bool, until int64) {
+	for i, g := range s.all {
+		if !near[i] && slices.Contains(near, true) {
+			g.farUntil.Store(until)
+		} else {
+			g.farUntil.Store(0)
+		}
 	}
 }
 

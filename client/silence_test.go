@@ -31,10 +31,15 @@ func TestASilentGatewayIsPassedOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var held atomic.Int32
-			urls := []string{(&gateway{before: holding(pulse, &held), probed: holding(pulse, &held)}).start(t), new(gateway).start(t)}
+			var surveyed atomic.Bool // a gateway that misses a client's first probe would not be asked at all
+			probed := func(w http.ResponseWriter, r *http.Request) bool {
+				return surveyed.Swap(true) && holding(pulse, &held)(w, r)
+			}
+			urls := []string{(&gateway{before: holding(pulse, &held), probed: probed}).start(t), new(gateway).start(t)}
 			for held.Load() == 0 { // each client begins at a gateway of its own choice
 				ctx, cancel := context.WithTimeout(t.Context(), 14*time.Second)
 				defer cancel()
+				surveyed.Store(false)
 				if _, err := connect(urls...).Submit(ctx, proved().requests[0]); err != nil {
 					t.Fatal(err)
 				}

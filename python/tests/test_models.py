@@ -6,6 +6,7 @@ import sys
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pandas
@@ -42,6 +43,14 @@ class TestModels(unittest.TestCase):
         with self.assertWarnsRegex(UserWarning, "1 of 1 rows"):
             sliceproof.run(onnx, {"claim": x[:1] + 1e6})
         self.assertEqual([port["name"] for port in sliceproof.inspect(onnx)["inputs"]], ["claim"])
+
+    def test_a_file_is_inspected_once_for_many_runs_but_again_once_it_has_changed(self):
+        path = self.folder / "model.onnx"
+        with mock.patch.object(sliceproof._program, "run", wraps=sliceproof._program.run) as program:
+            for more in b"", b"", b"\x32\x01x":  # which is a doc_string
+                path.write_bytes(Path(onnx).read_bytes() + more)
+                sliceproof.run(path, {"claim": x})
+        self.assertEqual([call.args[0][1] for call in program.call_args_list], ["inspect", "run", "run", "inspect", "run"])
 
     def test_an_error_names_the_row(self):
         bad = x.copy()

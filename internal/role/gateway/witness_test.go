@@ -29,8 +29,12 @@ func TestACosignatureOutlastsItsWitness(t *testing.T) {
 	}))
 	defer witness.Close()
 	g := h.start()
+	before := g.call(alice, "GET /v1/checkpoint", "").is(200).header.Get(api.HeaderWitnesses)
 	g.call(tokens.Admin, "PUT /v1/admin/witnesses", fmt.Sprintf(`{"url": %q, "key": %q}`, witness.URL, public)).is(200)
 	g.call(alice, "GET /v1/checkpoint?witnessed=true", "").is(200, "— witness ")
+	if after := g.call(alice, "GET /v1/checkpoint", "").is(200).header.Get(api.HeaderWitnesses); before != "0" || after != "" {
+		t.Errorf("it said that it had %q witnesses, and then %q", before, after)
+	}
 	witness.Close()
 	if got := g.call(alice, "GET /v1/checkpoint?witnessed=true", "").is(200, "— witness ").header.Get(api.HeaderWitnesses); got != "1" {
 		t.Errorf("it says that it asked %q witnesses", got)

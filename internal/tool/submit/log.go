@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -103,11 +104,25 @@ func (r *run) saveCheckpoint() error {
 // datingTime bounds how long a run waits for dates once it has its results. The command date gets the rest.
 const datingTime = 30 * time.Second
 
+// prepareDating returns the function that dates the folder at the end of the run. Meanwhile it asks whether there is any witness, so
+// that a short run on a network with none need not end with another call.
+func (r *run) prepareDating(ctx context.Context) (date, stop func()) {
+	if r.logKey == nil || r.NoReceipts || r.Detach {
+		return func() {}, func() {}
+	}
+	const shortRun = 5 * time.Second // after which a witness may have been added
+	asking, stop := context.WithTimeout(ctx, shortRun)
+	var needless atomic.Bool
+	go func() { needless.Store(r.client.LacksWitnesses(asking)) }()
+	return func() {
+		if !needless.Load() || asking.Err() != nil {
+			r.date(ctx)
+		}
+	}, stop
+}
+
 // date has the log's witnesses date the folder, if there are any. The results are whole without that.
 func (r *run) date(ctx context.Context) {
-	if r.logKey == nil || r.NoReceipts || r.Detach {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, datingTime)
 	defer cancel()
 	checkpoint, err := r.client.WitnessedCheckpoint(ctx)

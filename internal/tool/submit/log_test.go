@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -373,7 +374,7 @@ func TestARunSaysThatItsWitnessIsDown(t *testing.T) {
 	for _, witnesses := range []string{"", "1"} {
 		out := t.TempDir()
 		url := operator(t, history(0), signers, func(w http.ResponseWriter, r *http.Request) bool {
-			if r.URL.Path == "/v1/checkpoint" {
+			if r.URL.Path == "/v1/checkpoint" && r.FormValue("witnessed") == "true" {
 				w.Header().Set(api.HeaderWitnesses, witnesses)
 				w.Write(must(os.ReadFile(filepath.Join(out, submit.CheckpointFile))))
 			}
@@ -383,6 +384,32 @@ func TestARunSaysThatItsWitnessIsDown(t *testing.T) {
 			t.Errorf("with %q witnesses, it says %q", witnesses, summary.Undated)
 		}
 	}
+}
+
+// The operator holds each result back until it has said that it has no witness. The run may still miss that answer, but not ten times.
+func TestAShortRunNeedsNoLastCallIfThereIsNoWitness(t *testing.T) {
+	var lastCalls atomic.Int32
+	for runs := int32(1); runs <= 10; runs++ {
+		said, say := context.WithTimeout(t.Context(), 2*time.Second)
+		defer say()
+		url := operator(t, history(0), signers, func(w http.ResponseWriter, r *http.Request) bool {
+			switch {
+			case r.URL.Path != "/v1/checkpoint":
+				<-said.Done()
+				return false
+			case r.FormValue("witnessed") == "true":
+				lastCalls.Add(1)
+			default:
+				w.Header().Set(api.HeaderWitnesses, "0")
+				say()
+			}
+			return true
+		})
+		if must(job(t, url, key, t.TempDir(), 0).Run(t.Context())); lastCalls.Load() < runs {
+			return
+		}
+	}
+	t.Error("every run asked the witnesses")
 }
 
 // The outcome has expired, and the same request is scored by another version.

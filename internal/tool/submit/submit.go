@@ -209,10 +209,12 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.client.Close()
+	date, stopAsking := r.prepareDating(ctx)
 	defer func() {
 		if err == nil {
-			r.date(ctx)
+			date()
 		}
+		stopAsking()
 	}()
 	if err := r.keepReaders(ctx); err != nil {
 		return err

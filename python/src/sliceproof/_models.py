@@ -1,12 +1,15 @@
 """Working with a model's file: inspecting, running, proving and publishing it."""
 
+import hashlib
 import os
 import re
 import secrets
 import tempfile
 import warnings
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
@@ -72,7 +75,17 @@ def inspect(model: File, *, slices: int = 64, columns: Sequence[str] | None = No
 
 
 def _ports(model: File, columns: Sequence[str] | None) -> Ports:
-    return list(_answer(["model", "inspect", "--no-costs", *_naming(columns)], model)["inputs"])
+    """Returns a model's inputs. Finding them takes an import of the model, so the last file's are kept."""
+    digest = hashlib.sha256()
+    with suppress(OSError), open(model, "rb") as file:  # the program says what is wrong with the file
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return list(_inspect_inputs(os.path.abspath(model), digest.digest(), *_naming(columns)))
+
+
+@lru_cache(maxsize=1)
+def _inspect_inputs(model: str, _digest: bytes, *naming: str) -> Ports:
+    return list(_answer(["model", "inspect", "--no-costs", *naming], model)["inputs"])
 
 
 def exact(model: File, out: File) -> None:

@@ -76,6 +76,9 @@ func (h *Handler) Checkpoint(c *call.Call) error {
 		c.W.Header().Set(api.HeaderWitnesses, strconv.Itoa(len(h.Witnesses())))
 		return c.Send(http.StatusOK, plainText, round.checkpoint, round.cosignatures)
 	}
+	if !witnessed && len(h.Witnesses()) == 0 {
+		c.W.Header().Set(api.HeaderWitnesses, "0")
+	}
 	if err := h.Results.AskHead(c.R.Context()); err != nil {
 		return err
 	}
