@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/seal"
@@ -23,6 +24,9 @@ const (
 	// KeepFor is how long a key counts as busy after a use. A gigabyte of whole keys saves a batch a fifth of a core-second,
 	// so only live batches come often enough to earn it (journal/shared-memos.md).
 	KeepFor = 10 * time.Second
+	// keepInLineFor is KeepFor for a small key that an in-line task has used. Such tasks are spread over many provers, and a stack
+	// that has to record a member's circuit again takes a third longer.
+	keepInLineFor = 2 * time.Minute
 )
 
 // usesToKeep is how many uses in a row, each within KeepFor of the last, make a key of so many bytes whole. Two batches
@@ -85,10 +89,18 @@ type keyCache struct {
 }
 
 type keptKey struct {
-	memos []whir.Memo // by tree
-	used  time.Time   // by a proof
-	uses  int64       // since it was last quiet
-	whole *wholeKey   // or nil
+	memos  []whir.Memo // by tree
+	used   time.Time   // by a proof
+	uses   int64       // since it was last quiet
+	whole  *wholeKey   // or nil
+	inLine bool        // whether it is small, and its last use was in line
+}
+
+func (e *keptKey) quiet() bool {
+	if e.inLine {
+		return time.Since(e.used) >= keepInLineFor
+	}
+	return time.Since(e.used) >= KeepFor
 }
 
 // A wholeKey is built once, and its memory is given back when its last holder releases it.
@@ -162,16 +174,17 @@ func (c *keyCache) memos(name key) []whir.Memo {
 	return c.entry(name).memos
 }
 
-// hold counts a use of a key, which would take so many bytes whole. It returns the key's memos, and the whole key or nil.
+// hold counts a use of a key in the lane of ctx. The key would take so many bytes whole. It returns the key's memos, and the whole key or nil.
 // The caller must build and release that.
-func (c *keyCache) hold(name key, bytes int64) ([]whir.Memo, *wholeKey) {
+func (c *keyCache) hold(ctx context.Context, name key, bytes int64) ([]whir.Memo, *wholeKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e, bytes := c.entry(name), arena.Pages(bytes)
-	if time.Since(e.used) >= KeepFor {
+	if e.quiet() {
 		e.uses = 0
 	}
-	if e.uses++; e.whole == nil && e.uses >= usesToKeep(bytes) && c.whole+bytes <= c.room {
+	e.uses, e.inLine = e.uses+1, service.LaneOf(ctx) == service.InLine && bytes < largeKey
+	if busy := e.inLine || e.uses >= usesToKeep(bytes); busy && e.whole == nil && c.whole+bytes <= c.room {
 		e.whole, c.whole = &wholeKey{bytes: bytes}, c.whole+bytes
 		e.whole.holders.Store(1)
 	}
@@ -185,7 +198,7 @@ func (c *keyCache) resize(room int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.room = max(room, 0)
-	c.dropWhole(func(_ key, e *keptKey) bool { return c.whole > c.room || time.Since(e.used) >= KeepFor })
+	c.dropWhole(func(_ key, e *keptKey) bool { return c.whole > c.room || e.quiet() })
 }
 
 // entry finds or adds the entry of a key. It needs the lock, as do the methods below.

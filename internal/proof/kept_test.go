@@ -2,11 +2,13 @@ package proof
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/ml/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -18,7 +20,7 @@ func numbered(i int) key {
 
 // used reports whether a use of key i, of so many pages, finds it whole.
 func (c *keyCache) used(i int, pages int64) bool {
-	_, whole := c.hold(numbered(i), pages*page)
+	_, whole := c.hold(context.Background(), numbered(i), pages*page)
 	defer whole.release()
 	return whole.build(func(*arena.Arena) any { return i }) == i
 }
@@ -35,7 +37,7 @@ func TestADroppedKeyLastsUntilItsProofEnds(t *testing.T) {
 	c.resize(10 * page)
 	c.used(0, 4)
 	c.used(0, 4)
-	_, whole := c.hold(numbered(0), 4*page)
+	_, whole := c.hold(t.Context(), numbered(0), 4*page)
 	if c.resize(0); lentBytes() != before+4*page {
 		t.Error("a key's pages were given back while a proof held it")
 	}
@@ -170,7 +172,7 @@ func TestNoProofWaitsForALargeKeyToBeMadeWhole(t *testing.T) {
 	var builds []func()
 	ctx := WithBackground(t.Context(), func(build func()) { builds = append(builds, build) })
 	findsWhole := func(i int, bytes int64) bool {
-		_, whole := c.hold(numbered(i), bytes)
+		_, whole := c.hold(ctx, numbered(i), bytes)
 		defer whole.release()
 		return whole.ready(ctx, func(*arena.Arena) any { return i }) == i
 	}
@@ -191,5 +193,24 @@ func TestNoProofWaitsForALargeKeyToBeMadeWhole(t *testing.T) {
 	c.resize(0)
 	if builds[1](); lentBytes() != before {
 		t.Error("a key that was dropped before it was built keeps its pages")
+	}
+}
+
+func TestASmallKeyOfInLineTasksIsKeptAtOnceAndForLonger(t *testing.T) {
+	c := newKeyCache()
+	c.resize(1 << 30)
+	for i, bytes := range []int64{page, largeKey} {
+		_, whole := c.hold(service.WithLane(t.Context(), service.InLine), numbered(i), bytes)
+		whole.release()
+	}
+	keptAfter := func(idle time.Duration) int64 {
+		for _, e := range c.entries.Values() {
+			e.used = e.used.Add(-idle)
+		}
+		c.resize(1 << 30)
+		return c.whole
+	}
+	if keptAfter(0) != page || keptAfter(KeepFor) != page || keptAfter(keepInLineFor) != 0 {
+		t.Error("only the small key should be whole, until keepInLineFor has passed")
 	}
 }

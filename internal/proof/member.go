@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,7 +60,7 @@ var errOtherKey = errors.New("the last join's circuit is not the one that the ca
 
 // run runs the member's circuit. A run that it returns without an error can't spoil a stack. It lasts until the caller has
 // released both memory and whole, and the caller must release those whatever the error.
-func (m Member) run(memory *arena.Arena) (run circuit.Run, whole *wholeKey, err error) {
+func (m Member) run(ctx context.Context, memory *arena.Arena) (run circuit.Run, whole *wholeKey, err error) {
 	defer func() {
 		// The children come from other provers, and must cost the stack no more than this member.
 		if p := recover(); p != nil {
@@ -75,7 +76,7 @@ func (m Member) run(memory *arena.Arena) (run circuit.Run, whole *wholeKey, err 
 		return run, nil, err
 	}
 	name := c.key(s.model, c.last())
-	memos, whole := kept.hold(name, seal.Form().MemberBytes(c.circuitKey(c.last()).Shape))
+	memos, whole := kept.hold(ctx, name, seal.Form().MemberBytes(c.circuitKey(c.last()).Shape))
 	build := func(memory *arena.Arena) any {
 		return seal.Form().Member(memory, c.join(c.last()), memos)
 	}

@@ -60,7 +60,7 @@ func ProveStack(ctx context.Context, members []Member) (stack []byte, failed []e
 	var memory arena.Arena
 	defer memory.Release()
 	all, wholes, failed := make([]circuit.Run, len(members)), make([]*wholeKey, len(members)), make([]error, len(members))
-	parallel.For(len(members), func(i int) { all[i], wholes[i], failed[i] = members[i].run(&memory) })
+	parallel.For(len(members), func(i int) { all[i], wholes[i], failed[i] = members[i].run(ctx, &memory) })
 	var runs []circuit.Run
 	units := 0
 	for i, run := range all {

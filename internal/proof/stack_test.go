@@ -132,7 +132,7 @@ func TestOnlyTheStackThatWasOrderedVerifies(t *testing.T) {
 
 	var memory arena.Arena
 	defer memory.Release()
-	run, whole, _ := b.run(&memory)
+	run, whole, _ := b.run(t.Context(), &memory)
 	defer whole.release()
 	prove := func(kind int, runs ...circuit.Run) []byte {
 		return encodeStack(kind, must(seal.Made()[kind].Stack.Prove(t.Context(), runs)))
