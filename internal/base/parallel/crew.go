@@ -16,9 +16,10 @@ import (
 var crew offers
 
 type offers struct {
-	mu     sync.Mutex
-	open   []*offer      // the oldest first
-	opened atomic.Uint64 // counts the offers ever made
+	mu        sync.Mutex
+	open      []*offer      // the oldest first
+	lingering int           // helpers that are awake, and have no loop
+	opened    atomic.Uint64 // counts the offers ever made
 	// limited counts the helpers that are in loops which have a Limit.
 	limited atomic.Int32
 }
@@ -29,22 +30,24 @@ type offer struct {
 	seats atomic.Int32 // that are free
 	busy  sync.RWMutex // which each helper holds for reading
 	// labels are the caller's, and each helper takes them on. So a loop within a body has the same limit, which may be nil.
-	labels unsafe.Pointer
-	limit  *Limit
+	labels  unsafe.Pointer
+	limit   *Limit
+	hurried bool
 }
 
 // share runs a loop with at most so many helpers. It starts that many, and its caller works on no other loop. So no loop
 // waits for a body of another.
 func (c *offers) share(l *loop, helpers int) {
 	o := &offer{loop: l, labels: labels()}
-	o.limit = limitOf(o.labels)
+	o.limit, o.hurried = limitOf(o.labels)
 	o.seats.Store(int32(helpers))
 	c.mu.Lock()
 	c.open = append(c.open, o)
 	c.opened.Add(1)
+	awake := c.lingering
 	c.mu.Unlock()
 	defer c.close(o)
-	for range min(helpers, c.room(o)) {
+	for range min(helpers, c.room(o)) - awake {
 		go c.help()
 	}
 	l.finish()
@@ -72,7 +75,7 @@ func (c *offers) close(o *offer) {
 	c.mu.Lock()
 	c.open = slices.DeleteFunc(c.open, func(other *offer) bool { return other == o })
 	c.mu.Unlock()
-	if o.busy.TryLock() {
+	if o.busy.TryLock() || o.hurried && spin(tailTime, o.busy.TryLock) {
 		return
 	}
 	if o.limit != nil { // The caller's core is free while it waits.
@@ -84,12 +87,18 @@ func (c *offers) close(o *offer) {
 }
 
 func (c *offers) help() {
-	for {
+	for mayLinger := false; ; {
 		opened := c.opened.Load()
 		o := c.newest(c.join)
-		if o == nil {
+		if o == nil && !mayLinger {
 			return
 		}
+		if o == nil {
+			c.linger(opened)
+			mayLinger = false
+			continue
+		}
+		mayLinger = o.hurried
 		c.work(o, opened)
 		if c.newest(func(*offer) {}) != nil {
 			runtime.Gosched() // the caller of the loop just left may be waiting for this core

@@ -7,6 +7,7 @@ package parallel
 import (
 	"context"
 	"runtime/pprof"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -32,7 +33,7 @@ func (l *Limit) Set(helpers int) {
 
 // Do calls f. The limit binds every loop of f, and of the goroutines that f starts, until f returns.
 func (l *Limit) Do(f func()) {
-	pprof.Do(context.Background(), pprof.Labels("work", "limited"), func(context.Context) {
+	pprof.Do(context.Background(), pprof.Labels("hurried", strconv.FormatBool(l == hurry)), func(context.Context) {
 		own := labels()
 		limits.Store(own, l)
 		defer limits.Delete(own)
@@ -42,7 +43,7 @@ func (l *Limit) Do(f func()) {
 
 // Patient reports whether its caller works under a Limit that is Patient.
 func Patient() bool {
-	limit := limitOf(labels())
+	limit, _ := limitOf(labels())
 	return limit != nil && limit.Patient
 }
 
@@ -50,10 +51,13 @@ func Patient() bool {
 // that Go keeps for each goroutine and hands on to those that it starts. So limits finds a *Limit by the labels' address.
 var limits sync.Map
 
-func limitOf(labels unsafe.Pointer) *Limit {
+// limitOf returns the limit of the goroutines that have some labels, or nil, and whether they are in a hurry.
+func limitOf(labels unsafe.Pointer) (_ *Limit, hurried bool) {
 	found, _ := limits.Load(labels)
-	limit, _ := found.(*Limit)
-	return limit
+	if limit, _ := found.(*Limit); limit != hurry {
+		return limit, false
+	}
+	return nil, true
 }
 
 // The runtime keeps these two functions for other packages to use: see go.dev/issue/67401.

@@ -16,7 +16,7 @@ type Once struct {
 
 // Do calls f, unless that has been done. It returns when the one call has.
 func (o *Once) Do(f func()) {
-	own := limitOf(labels())
+	own, _ := limitOf(labels())
 	if other := o.limit.Load(); other != nil && (own == nil || own.helpers.Load() > other.helpers.Load()) {
 		other.lifts.Add(1)
 		defer other.lifts.Add(-1)

@@ -80,7 +80,7 @@ func (c *cores) run(own *entrant, work func()) {
 	c.change(func() { c.entered = append(c.entered, own) })
 	defer c.change(func() { c.entered = slices.DeleteFunc(c.entered, func(e *entrant) bool { return e == own }) })
 	if own.lane == service.InLine {
-		work()
+		parallel.Hurry(work)
 	} else {
 		own.limit.Do(work)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sliceproof/sliceproof/internal/base/parallel"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
@@ -102,7 +103,7 @@ func (n *node) handler() http.Handler {
 	})
 }
 
-func (n *node) seal(ctx context.Context, _ pki.Identity, task *proof.SealTask) (*proof.Sealed, error) {
+func (n *node) seal(ctx context.Context, _ pki.Identity, task *proof.SealTask) (sealed *proof.Sealed, err error) {
 	n.seals.Add(1)
 	defer n.seals.Add(-1)
 	if service.LaneOf(ctx) != service.InLine {
@@ -110,7 +111,8 @@ func (n *node) seal(ctx context.Context, _ pki.Identity, task *proof.SealTask) (
 	}
 	n.inLineSeals.Add(1)
 	defer n.inLineSeals.Add(-1)
-	return task.Seal(ctx)
+	parallel.Hurry(func() { sealed, err = task.Seal(ctx) })
+	return sealed, err
 }
 
 // offer greets the schedulers until ctx ends.

@@ -91,7 +91,7 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // leastCells is about the least work that pays for waking a core.
-const leastCells = 1 << 15
+const leastCells = 1 << 13
 
 // each shares n pieces of work, each of so many cells, among the cores.
 func each(n, cells int, body func(i int, buf *scratch)) {
