@@ -148,8 +148,14 @@ func TestEachOfTwoThousandTenantsKeepsTwoConnectionsOfHTTP2(t *testing.T) {
 			t.Fatalf("tenant %d is left among the strangers, whose connections are closed to make room", tenant)
 		}
 	}
+	for tenant := range tenants / 2 {
+		adopt(tenant)
+		if adopt(tenant); l.strangersHold > 0 {
+			t.Fatalf("tenant %d has no room for the connections of a second lane", tenant)
+		}
+	}
 	before := budget.Used()
 	if adopt(0); budget.Used()-before != limit.HTTP2ConnBytes {
-		t.Error("a tenant's third connection is not charged in full")
+		t.Error("a tenant's fifth connection is not charged in full")
 	}
 }

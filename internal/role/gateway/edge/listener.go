@@ -48,7 +48,7 @@ type listener struct {
 	strangersHold int
 	unknownHold   int            // of that, in the shares of the addresses that no tenant has called from
 	firsts        map[string]int // by tenant: see limit.FirstConns
-	allFirsts     int
+	sureConns     int
 }
 
 // NewListener gives the tenants half of the process's files, and strangers a quarter. The rest
@@ -91,6 +91,7 @@ type conn struct {
 	bytes    int // which it holds among the strangers
 	charge   quota.Charge
 	firstOf  string // the tenant, if l.firsts counts it
+	sure     bool   // whether it is one of limit.SureConns
 }
 
 // swamped reports whether a new connection could only take the place of one in its own share that is being served.
@@ -220,15 +221,18 @@ func (c *conn) adopt(tenant string, w http.ResponseWriter, r *http.Request) {
 		c.shown = time.Now()
 	}
 	c.charge = c.l.budget.Charge(tenant)
-	first := r.ProtoMajor == 2 && c.l.firsts[tenant] < limit.FirstConns && c.l.allFirsts < limit.MaxFirstConns &&
-		!c.l.budget.Reserves(bytes, quota.Lasting)
+	first := r.ProtoMajor == 2 && c.l.firsts[tenant] < limit.FirstConns && !c.l.budget.Reserves(bytes, quota.Lasting)
+	sure := first && c.l.firsts[tenant] < limit.SureConns && c.l.sureConns < limit.MaxSureConns
 	priority := quota.Lasting
 	if first {
-		bytes, priority = limit.ConnBytes, quota.Brief
+		bytes = limit.ConnBytes
+	}
+	if sure {
+		priority = quota.Brief
 	}
 	if c.charge.Grow(max(bytes, c.l.tenantFloor), priority) {
 		if c.leaveStrangers(); first {
-			c.firstOf = tenant
+			c.firstOf, c.sure = tenant, sure
 			c.countFirst(1)
 			c.gate.backlog.borrowFrom(c.l.backlogs)
 		}
@@ -241,7 +245,9 @@ func (c *conn) adopt(tenant string, w http.ResponseWriter, r *http.Request) {
 func (c *conn) countFirst(n int) {
 	if c.firstOf != "" {
 		c.l.firsts[c.firstOf] += n
-		c.l.allFirsts += n
+	}
+	if c.sure {
+		c.l.sureConns += n
 	}
 }
 

@@ -55,8 +55,9 @@ const (
 	HTTP2Window    = 256 << 10
 	HTTP2ConnBytes = 512 << 10
 	// Beyond about 300 tenants no reserve could hold that. Each then has its FirstConns for ConnBytes, as many as the Go client
-	// keeps, up to MaxFirstConns in all. Those share BacklogBytes.
-	FirstConns, MaxFirstConns = 2, 4096
+	// keeps. Those share BacklogBytes. The SureConns among them, which one lane needs, may take the room that is kept for brief
+	// calls, up to MaxSureConns in all.
+	FirstConns, SureConns, MaxSureConns = 4, 2, 4096
 )
 
 // The bounds of one call. docs/reference/api.md repeats these.
