@@ -11,22 +11,16 @@ import (
 	"time"
 )
 
-// maxLoads bounds a queue's loads in progress, and with them the memory and the
-// cores that callers can take by asking for what it doesn't hold.
+// maxLoads bounds the loads of Get that are in progress, and with them the memory and the
+// cores that callers can take by asking for what the cache doesn't hold.
 const maxLoads = 4
-
-// A Queue has loads, of which maxLoads are in progress at once. Loads that may be slow get one of their own, so that they hold up no others.
-type Queue chan struct{}
-
-// NewQueue returns an empty one.
-func NewQueue() Queue { return make(Queue, maxLoads) }
 
 // A Cache holds values up to a total size, and evicts the one
 // least recently used. Callers that miss together share one load.
 type Cache[K comparable, V any] struct {
 	capacity int
 	loadTime time.Duration
-	queue    Queue
+	loads    chan struct{} // holds a token for each of Get's
 
 	mu      sync.Mutex
 	entries map[K]*entry[K, V]
@@ -45,22 +39,22 @@ type entry[K comparable, V any] struct {
 
 // New returns a cache that gives each load loadTime, its wait for the other loads included. Zero is for loads that have a bound of their own.
 func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
-	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, queue: NewQueue(), entries: map[K]*entry[K, V]{}}
+	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, loads: make(chan struct{}, maxLoads), entries: map[K]*entry[K, V]{}}
 }
 
 // Get returns key's value, calling load for it and its size if need be. An error
 // is not remembered.
 func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
-	return c.GetIn(ctx, c.queue, key, load)
+	return c.get(ctx, c.loads, key, load)
 }
 
 // GetAtOnce is Get for a load that waits for no other. The load must itself bound what it takes, as by its bytes.
 func (c *Cache[K, V]) GetAtOnce(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
-	return c.GetIn(ctx, nil, key, load)
+	return c.get(ctx, nil, key, load)
 }
 
-// GetIn is Get for a load that is to wait in another queue than the cache's own. It shares any load of the key that has begun.
-func (c *Cache[K, V]) GetIn(ctx context.Context, queue Queue, key K, load func(context.Context) (V, int, error)) (value V, err error) {
+// get shares any load of the key that has begun. A new load waits for room in queue, unless that is nil.
+func (c *Cache[K, V]) get(ctx context.Context, queue chan struct{}, key K, load func(context.Context) (V, int, error)) (value V, err error) {
 	c.mu.Lock()
 	e := c.entries[key]
 	switch {
@@ -125,7 +119,7 @@ func (c *Cache[K, V]) Touch(key K) (size int) {
 
 // fill has a context of its own, so that the first caller's hanging up doesn't
 // fail the others.
-func (c *Cache[K, V]) fill(e *entry[K, V], queue Queue, load func(context.Context) (V, int, error)) {
+func (c *Cache[K, V]) fill(e *entry[K, V], queue chan struct{}, load func(context.Context) (V, int, error)) {
 	defer close(e.loaded)
 	ctx, cancel := context.Background(), func() {}
 	if c.loadTime > 0 {
@@ -133,7 +127,7 @@ func (c *Cache[K, V]) fill(e *entry[K, V], queue Queue, load func(context.Contex
 	}
 	defer cancel()
 	if queue == nil {
-		queue = make(Queue, 1)
+		queue = make(chan struct{}, 1)
 	}
 	select {
 	case queue <- struct{}{}:

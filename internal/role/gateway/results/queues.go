@@ -10,7 +10,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/cache"
 	"github.com/sliceproof/sliceproof/internal/base/process"
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
@@ -21,14 +20,14 @@ import (
 // In a queue of reads each tenant has one place.
 type queue struct {
 	tenants quota.Loads[uint64, *segment]
-	slots   cache.Queue
+	turns   sweep
 	prompt  bool
 	// rereaders holds a token for each segment that is being read again, and then verified.
 	rereaders chan struct{}
 }
 
 func newQueue(prompt bool) *queue {
-	return &queue{slots: cache.NewQueue(), prompt: prompt, rereaders: make(chan struct{}, 2)}
+	return &queue{prompt: prompt, rereaders: make(chan struct{}, 2)}
 }
 
 // lossPatience is how long a segment that the storage lacks is asked for. A store may be about to mend it.
@@ -77,12 +76,25 @@ func (r *Reader) readIn(ctx context.Context, q *queue, number uint64) (*segment,
 	if a := r.inLine(number); a != nil && q.prompt {
 		return r.segments.GetAtOnce(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadInLine(ctx, a) })
 	}
-	return r.segments.GetIn(ctx, q.slots, number, func(ctx context.Context) (*segment, int, error) {
-		if q.prompt {
-			ctx = store.Promptly(ctx)
-		}
-		return r.loadSegment(ctx, number)
-	})
+	return r.segments.GetAtOnce(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadInTurn(ctx, q, number) })
+}
+
+func (r *Reader) loadInTurn(ctx context.Context, q *queue, number uint64) (*segment, int, error) {
+	place := number
+	if r.announced.of(number) == nil { // or a few tenants who read the old log could keep the sweep there
+		place = 0
+	}
+	if err := q.turns.take(ctx, place); err != nil {
+		return nil, 0, err
+	}
+	defer q.turns.done()
+	// Reading is quicker than verifying. So a read waits behind the batches that wait for a verifier, or it would push out their segments.
+	r.verifiers <- struct{}{}
+	<-r.verifiers
+	if q.prompt {
+		ctx = store.Promptly(ctx)
+	}
+	return r.loadSegment(ctx, number)
 }
 
 func (r *Reader) loadInLine(ctx context.Context, a *announcement) (*segment, int, error) {

@@ -166,10 +166,11 @@ func TestAnInLineSegmentWaitsForNoOrdinaryWork(t *testing.T) {
 			ordinary.Go(func() { r.Body(t.Context(), "alice", i+1) })
 		}
 		ordinary.Go(func() { r.searching.Do(t.Context(), "alice", func() error { <-l.stall; return nil }) })
+		synctest.Wait()
 		for range cap(r.verifiers) {
 			r.verifiers <- struct{}{}
+			defer func() { <-r.verifiers }()
 		}
-		synctest.Wait()
 		news := l.commit(service.InLine, "small")
 		l.news <- news
 		began := time.Now()
