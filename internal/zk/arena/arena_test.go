@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/parallel"
 )
@@ -88,4 +90,19 @@ func TestPatientWorkLeavesOtherWorkThePagesThatItHasTouched(t *testing.T) {
 	(&parallel.Limit{Patient: true}).Do(func() { p.get(5 * pageSize) })
 	p.beforeGrowth = func() { t.Error("work that is in a hurry was handed fresh pages") }
 	p.get(3 * pageSize)
+}
+
+func TestStalePagesAreTrimmedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pagePool
+		patient := &parallel.Limit{Patient: true}
+		p.put([]span{p.get(pageSize)})
+		time.Sleep(staleAfter)
+		patient.Do(func() {
+			p.put([]span{p.get(pageSize)})
+			p.trim(pageSize)
+			p.beforeGrowth = func() { t.Error("the page that is in use again and again was trimmed") }
+			p.get(pageSize)
+		})
+	})
 }

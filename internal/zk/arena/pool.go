@@ -13,14 +13,17 @@ const (
 	// linger is how long an unused region stays mapped. In a virtual machine,
 	// touching a fresh page can cost more than all the work then done in it.
 	linger = 3 * time.Minute
+	// A page that has not been taken for staleAfter is the first to be trimmed.
+	staleAfter = 10 * time.Second
 )
 
 // A region is one mapping.
 type region struct {
 	memory   []byte
-	taken    []bool // by page
-	resident []bool // by page: from when it is taken until it is trimmed
-	inUse    int    // pages
+	taken    []bool      // by page
+	resident []bool      // by page: from when it is taken until it is trimmed
+	takenAt  []time.Time // by page
+	inUse    int         // pages
 	idle     *time.Timer
 	patient  bool // whether it is for the work that parallel.Patient names, or for all other
 }
@@ -72,8 +75,8 @@ func (p *pagePool) get(size int) span {
 	s.mark(true)
 	s.region.inUse += s.pages
 	p.inUse += s.pages
-	for page := s.first; page < s.first+s.pages; page++ {
-		if !s.region.resident[page] {
+	for page, now := s.first, time.Now(); page < s.first+s.pages; page++ {
+		if s.region.takenAt[page] = now; !s.region.resident[page] {
 			s.region.resident[page] = true
 			p.resident++
 		}
@@ -90,7 +93,9 @@ func (p *pagePool) find(pages int, patient bool) span {
 	for i := 0; ; i++ {
 		if i == len(p.regions) {
 			n := max(pages, regionSize/pageSize)
-			p.regions = append(p.regions, &region{memory: reserve(n * pageSize), taken: make([]bool, n), resident: make([]bool, n), patient: patient})
+			p.regions = append(p.regions, &region{
+				memory: reserve(n * pageSize), taken: make([]bool, n), resident: make([]bool, n), takenAt: make([]time.Time, n), patient: patient,
+			})
 		}
 		r, free := p.regions[i], 0
 		for page := 0; r.patient == patient && page < len(r.taken) && r.inUse+pages <= len(r.taken); page++ {
@@ -136,17 +141,20 @@ func (p *pagePool) drop(r *region) {
 	}
 }
 
-// trim begins with the pages that would be handed out last.
+// trim begins with the stale pages, or one kind of work would keep them while the other kind touched its own again and again.
+// It goes on with the pages that would be handed out last.
 func (p *pagePool) trim(keep int64) (inUse, resident int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	over := func() bool { return p.resident > p.inUse && int64(p.resident)*pageSize > keep }
-	for _, r := range slices.Backward(p.regions) {
-		for page := len(r.taken) - 1; page >= 0 && over(); page-- {
-			if r.resident[page] && !r.taken[page] {
-				discard(span{r, page, 1}.bytes())
-				r.resident[page] = false
-				p.resident--
+	for _, onlyStale := range []bool{true, false} {
+		for _, r := range slices.Backward(p.regions) {
+			for page := len(r.taken) - 1; page >= 0 && over(); page-- {
+				if r.resident[page] && !r.taken[page] && (!onlyStale || time.Since(r.takenAt[page]) >= staleAfter) {
+					discard(span{r, page, 1}.bytes())
+					r.resident[page] = false
+					p.resident--
+				}
 			}
 		}
 	}
