@@ -65,8 +65,7 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 	for _, v := range h.catalog.Versions {
 		terms := h.terms(v, used, forJob)
 		terms.InLineWait = inLineWaits[v]
-		soon := func(prover *fleet.Prover) bool { return v.LoadableBy(prover) && !prover.Suspended(h.clock.Now) }
-		if v.Shape != nil && (terms.Price > 0 || !slices.ContainsFunc(h.fleet.Live(), soon) || h.catalog.WhyTooLarge(v) != "") {
+		if h.hasTerms(v) {
 			g.Terms[v.Model] = terms
 		}
 		if over := h.requests.OverflowingIn(v.Queue); len(over) > 0 {
@@ -74,6 +73,17 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 		}
 	}
 	return g
+}
+
+// hasTerms is false while a version is being loaded or measured.
+func (h *Headroom) hasTerms(v *catalog.Version) bool {
+	soon := func(prover *fleet.Prover) bool { return v.LoadableBy(prover) && !prover.Suspended(h.clock.Now) }
+	return v.Shape != nil && (h.price(v) > 0 || !slices.ContainsFunc(h.fleet.Live(), soon) || h.catalog.WhyTooLarge(v) != "")
+}
+
+// tooSlow reports whether a version has a price, and yet no batch of it could meet the deadline.
+func (h *Headroom) tooSlow(v *catalog.Version) bool {
+	return h.price(v) > 0 && v.Menu.Quickest.Makespan > h.clock.Mark(1)
 }
 
 // A usage is what all the versions draw on together. Its numbers are seconds.
@@ -132,7 +142,7 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 	if t.Price == 0 {
 		return t
 	}
-	t.TooSlow = v.Menu.Quickest.Makespan > h.clock.Mark(1)
+	t.TooSlow = h.tooSlow(v)
 	if forJob {
 		t.Price, memory = v.Menu.Short().Price(), math.Inf(1)
 	}

@@ -21,28 +21,23 @@ func (h *Headroom) AdmitJob(ask service.Ask) *admission.Verdict {
 	if !h.hasRoomForJob(ask.Tenant) {
 		return &admission.Verdict{Busy: service.Busy{RetryAfter: 10 * time.Second}}
 	}
-	v, grant := h.catalog.Version(ask.Queue()), h.grant(1, true)
-	terms, known := grant.Terms[ask.Queue()]
-	if !known || !h.clock.Warm() {
-		return nil
-	}
-	longest, known := grant.Terms[service.QueueOf(ask.Model, ask.Longest)]
-	if !known {
+	v, longest := h.catalog.Version(ask.Queue()), h.catalog.Version(service.QueueOf(ask.Model, ask.Longest))
+	if !h.hasTerms(v) || !h.hasTerms(longest) || !h.clock.Warm() {
 		return nil
 	}
 	// A job is priced by its mean line, but its longest line must be provable too.
-	longestHasNoProver := terms.Price > 0 && longest.Price == 0
-	longestIsTooSlow := longest.TooSlow && !terms.TooSlow && ask.Class != service.Bulk
+	longestHasNoProver := h.price(v) > 0 && h.price(longest) == 0
+	longestIsTooSlow := h.tooSlow(longest) && !h.tooSlow(v) && ask.Class != service.Bulk
 	if longestHasNoProver || longestIsTooSlow {
-		return &admission.Verdict{Busy: service.Busy{RetryAfter: 5 * time.Second, TooSlow: longest.TooSlow}}
+		return &admission.Verdict{Busy: service.Busy{RetryAfter: 5 * time.Second, TooSlow: h.tooSlow(longest)}}
 	}
-	served := terms.Price > 0 && !h.shut(v)
+	served := h.price(v) > 0 && !h.shut(v)
 	lacksOnlyProvers := len(h.fleet.Live()) == 0 && h.meter.Sealers() > 0
 	if ask.Class == service.Bulk && (served || lacksOnlyProvers) {
 		return h.admitBulk(v, ask)
 	}
 	var all admission.Controller
-	all.Renew(h.clock.Now, grant)
+	all.Renew(h.clock.Now, h.grant(1, true))
 	permit, busy := all.Admit(h.clock.Now, ask)
 	return &admission.Verdict{Admitted: permit != nil, Busy: busy}
 }
@@ -52,15 +47,8 @@ const maxJobs, maxJobBytes = 25_000, 512 << 30
 
 // hasRoomForJob reports whether a tenant holds under a quarter of what is left of those bounds. So some is always left for others.
 func (h *Headroom) hasRoomForJob(tenant string) bool {
-	var jobs, bytes int64
-	for _, j := range h.requests.Jobs() {
-		weight := int64(1)
-		if j.Key.Tenant == tenant {
-			weight += 4
-		}
-		jobs, bytes = jobs+weight, bytes+weight*int64(j.Unloaded)*int64(j.InputBytes)
-	}
-	return jobs < maxJobs && bytes < maxJobBytes
+	all, own := h.requests.JobsHeld(tenant)
+	return all.Jobs+4*own.Jobs < maxJobs && all.Bytes+4*own.Bytes < maxJobBytes
 }
 
 // kept is the part of the fleet that would outlast the largest zone or prover, or the least that admission expects to.
@@ -70,10 +58,8 @@ func kept(menu *capacity.Menu) float64 { return max(menu.Bulk.Pool.Spare, 1.0/9)
 // It leaves the last of the room to the tenants that have no bulk work yet.
 func (h *Headroom) admitBulk(v *catalog.Version, ask service.Ask) *admission.Verdict {
 	mark, due := clock.DueMark, h.clock.Now.Add(ask.Within)
-	for _, j := range h.requests.Jobs() {
-		if j.Class == service.Bulk && j.Key.Tenant == ask.Tenant {
-			mark = clock.AdmitMark
-		}
+	if _, own := h.requests.JobsHeld(ask.Tenant); own.Bulk > 0 {
+		mark = clock.AdmitMark
 	}
 	busy := service.Busy{Fit: h.demand.BulkRoom(v, due, mark), RetryAfter: 5 * time.Second}
 	if busy.Fit >= ask.Count {

@@ -96,10 +96,44 @@ type jobs struct {
 	byKey    map[Key]*OpenJob
 	unloaded int
 	supply   supply
+	// all is the sum of byTenant, which has no tenant without a job.
+	all      JobHolding
+	byTenant map[string]JobHolding
 	// served is the seconds of bulk work that each tenant with a bulk job has had loaded (see Table.Feeds).
 	// A tenant that joins them starts from turn, which is that of the last to be chosen.
 	served map[string]float64
 	turn   float64
+}
+
+// A JobHolding counts some open jobs, those of them that are bulk, and the bytes of their unloaded lines.
+type JobHolding struct{ Jobs, Bulk, Bytes int64 }
+
+func (h JobHolding) plus(other JobHolding) JobHolding {
+	return JobHolding{h.Jobs + other.Jobs, h.Bulk + other.Bulk, h.Bytes + other.Bytes}
+}
+
+// JobsHeld returns what all tenants hold, and what one of them does.
+func (t *Table) JobsHeld(tenant string) (all, own JobHolding) {
+	return t.jobs.all, t.jobs.byTenant[tenant]
+}
+
+// count counts a job in, with 1, or out, with -1. The job must have no unloaded lines then.
+func (s *jobs) count(j *OpenJob, n int64) {
+	change, tenant := JobHolding{Jobs: n}, j.Key.Tenant
+	if j.Class == service.Bulk {
+		change.Bulk = n
+	}
+	s.hold(tenant, change)
+	if s.byTenant[tenant].Bulk == 0 {
+		delete(s.served, tenant)
+	}
+	if s.byTenant[tenant].Jobs == 0 {
+		delete(s.byTenant, tenant)
+	}
+}
+
+func (s *jobs) hold(tenant string, change JobHolding) {
+	s.all, s.byTenant[tenant] = s.all.plus(change), s.byTenant[tenant].plus(change)
 }
 
 // Jobs lists the open jobs by due time. The caller must not change or keep the list.
@@ -125,6 +159,7 @@ func (t *Table) SetJob(job Job) (isNew bool) {
 		i := sort.Search(len(t.jobs.list), func(i int) bool { return t.jobs.list[i].Due.After(job.Due) })
 		t.jobs.list, t.jobs.byKey[job.Key] = slices.Insert(t.jobs.list, i, j), j
 		t.nextExpiry = min(t.nextExpiry, j.Expires)
+		t.jobs.count(j, 1)
 	}
 	t.jobs.addUnloaded(j, job.Unloaded-j.Unloaded)
 	j.Cancelled, j.failing = job.Cancelled, j.failing || job.Cancelled
@@ -138,6 +173,7 @@ func (s *jobs) addUnloaded(j *OpenJob, lines int) {
 		j.queue.hold(j.Key.Tenant, j.Class, lines)
 	}
 	j.Unloaded, s.unloaded = j.Unloaded+lines, s.unloaded+lines
+	s.hold(j.Key.Tenant, JobHolding{Bytes: int64(lines) * int64(j.InputBytes)})
 }
 
 func (s *jobs) setUnreadable(j *OpenJob, unreadable bool) {
@@ -170,17 +206,13 @@ func (t *Table) ForgetJobs(now time.Time) {
 }
 
 func (s *jobs) drop(ended func(*OpenJob) bool) {
-	served := map[string]float64{}
 	s.list = slices.DeleteFunc(s.list, func(j *OpenJob) bool {
 		if !ended(j) {
-			if j.Tier == Bulk {
-				served[j.Key.Tenant] = s.served[j.Key.Tenant]
-			}
 			return false
 		}
 		s.addUnloaded(j, -j.Unloaded)
+		s.count(j, -1)
 		delete(s.byKey, j.Key)
 		return true
 	})
-	s.served = served
 }

@@ -65,7 +65,7 @@ type Table struct {
 func NewTable() *Table {
 	return &Table{
 		open: map[Key]*request{}, queues: map[[32]byte]*Queue{}, shares: shares{tenants: holdings{}},
-		jobs: jobs{byKey: map[Key]*OpenJob{}, served: map[string]float64{}},
+		jobs: jobs{byKey: map[Key]*OpenJob{}, byTenant: map[string]JobHolding{}, served: map[string]float64{}},
 	}
 }
 
