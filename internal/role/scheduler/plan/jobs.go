@@ -57,6 +57,11 @@ func (p *Planner) feed() {
 	if len(p.requests.Jobs()) == 0 {
 		return
 	}
+	cores := 0
+	for _, prover := range p.fleet.Live() {
+		cores += p.Cores(prover.Name)
+	}
+	p.requests.LendToBulk(cores)
 	rows := map[*queue.Queue]int{}
 	for _, v := range p.catalog.Versions {
 		if v.Queue.Open() > 0 && !p.work.Halted(v) {

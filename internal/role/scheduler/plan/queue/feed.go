@@ -42,7 +42,22 @@ func (t *Table) budgets() [purposes]budget {
 	for _, p := range []purpose{forStandard, forBulk} {
 		all[p].bytes += int(t.moreMemory * float64(all[p].bytes))
 	}
+	all[forBulk].bytes += t.lent
 	return all
+}
+
+// bytesPerCore keeps one of the provers' cores at work: it proves about 125 small lines a second, and each stays loaded for 10 s.
+const bytesPerCore = 1250 * MinRequestBytes
+
+// LendToBulk gives bulk lines more than their budget, if the provers have so many cores that they need it. It lends what the lone
+// requests leave of two thirds of their memory. The last third is for the lone requests that come while those lines are being proved.
+func (t *Table) LendToBulk(cores int) {
+	t.lent = 0
+	unused := int(t.MaxLoneBytes() * 2 / 3)
+	for _, q := range t.queues {
+		unused -= q.LoneBytes()
+	}
+	t.lent = max(0, min(unused, cores*bytesPerCore-t.budgets()[forBulk].bytes))
 }
 
 // MaxLoneBytes bounds the open lone requests, however fast the provers are. They must fit in the scheduler's memory, and in the

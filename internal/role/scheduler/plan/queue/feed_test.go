@@ -77,3 +77,19 @@ func TestAJobOfShortAndLongLinesIsLoadedOneBatchAhead(t *testing.T) {
 		t.Errorf("%d lines are loaded", loaded)
 	}
 }
+
+func TestBulkLinesBorrowWhatALargeFleetNeedsAndLoneRequestsLeave(t *testing.T) {
+	for _, c := range []struct{ cores, loneMiB, wantMiB int }{{32, 0, 160}, {128, 0, 312}, {1000, 0, 480}, {1000, 100, 380}, {1000, 400, 160}} {
+		table, now := NewTable(), time.Unix(1_700_000_000, 0)
+		q := table.Queue([32]byte{})
+		q.SetPrice(0, 1<<20)
+		for i := range c.loneMiB {
+			table.Add(now, Request{Key: Key{ID: strconv.Itoa(i)}, Class: service.Standard}, 0)
+		}
+		table.SetJob(Job{Key: Key{ID: "night"}, Class: service.Bulk, Due: now.Add(time.Hour), Unloaded: 10_000})
+		table.LendToBulk(c.cores)
+		if feeds := table.Feeds(now, map[*Queue]int{q: 10_000}); len(feeds) != 1 || feeds[0].Lines != c.wantMiB+1 {
+			t.Errorf("%+v: the feeds of lines of 1 MiB are %v", c, feeds)
+		}
+	}
+}

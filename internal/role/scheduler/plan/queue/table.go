@@ -59,6 +59,8 @@ type Table struct {
 	nextExpiry time.Duration
 	// moreMemory is what SetMemory has added, as a multiple of the usual memory.
 	moreMemory float64
+	// lent is the bytes that LendToBulk has added to the budget for bulk lines.
+	lent int
 }
 
 // NewTable returns an empty table. Call Share before adding to it.
