@@ -11,7 +11,7 @@ This is the way from a PUT to the scheduler, for a gateway that is 50 ms from th
 | The tenant's turn, parser, PUTs and memory | Behind its standard calls and jobs | Live calls first | No |
 | A core | Behind a goroutine for each core, for each job being read | Jobs have three quarters of the cores | No |
 | `infer` with an ID looks it up | Two reads in turn, each of 80 ms and a group's wait | None | No: the stores check the same keys as they record |
-| `infer` of several rows | Three such rounds, and one more for every 32 rows | Three | The three decide how the call is divided |
+| `infer` of several rows | Three such rounds, and one more for every 32 rows | Two | They decide how the call is divided |
 | A tenant with a rate | A round trip to the gateway that counts, or two with a live rate too | The same | Yes, for an exact rate |
 | The group is open | Up to 25 ms | The same | No, but see below |
 | An earlier group's answer | Up to 40 ms, since two could be in flight. Longer behind standard requests | None | No |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,6 +87,26 @@ func (s overtakenStores) Read(ctx context.Context, key store.Key) (store.Status,
 		s.then()
 	}
 	return status, err
+}
+
+// pairedStores answer neither of the first two reads until both have been made.
+type pairedStores struct {
+	store.Store
+	reads atomic.Int32
+}
+
+func (s *pairedStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	s.reads.Add(1)
+	until(func() bool { return s.reads.Load() >= 2 || ctx.Err() != nil })
+	return s.Store.Read(ctx, key)
+}
+
+func TestACallAndItsFirstRowAreLookedUpTogether(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	g.intake.Stores = &pairedStores{Store: h.stores}
+	h.network.busy.Store(true)
+	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(429)
 }
 
 // forestalledStores let something happen just before the first call that would record several rows.

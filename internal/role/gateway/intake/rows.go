@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/role/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/role/gateway/problem"
@@ -145,6 +146,7 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Car
 	}
 	version := in.Catalog.Guess(name, s.header.Key.Tenant)
 	for {
+		readWhole := in.beginRead(ctx, s.header.Key)
 		first, err := in.Stores.Read(ctx, firstRow.header.Key)
 		if err != nil {
 			return nil, false, err
@@ -152,7 +154,7 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Car
 		known := first.State != store.Absent
 		s.seemsNew = !known
 		if resent = known && firstRow.matches(first); !resent {
-			whole, err := in.Stores.Read(ctx, s.header.Key)
+			whole, err := readWhole()
 			if err == nil && whole.Known() && !s.matches(whole) {
 				err = errConflict
 			}
@@ -182,6 +184,16 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Car
 	}
 	card, err := in.Catalog.Card(ctx, version.Model)
 	return card, false, err
+}
+
+// beginRead reads a status beside the caller's other work, and returns a function that waits for the status.
+func (in *Intake) beginRead(ctx context.Context, key store.Key) func() (store.Status, error) {
+	read := sync.OnceValues(func() (store.Status, error) { return in.Stores.Read(ctx, key) })
+	go func() {
+		defer func() { recover() }() // the function then panics in the call's own goroutine
+		read()
+	}()
+	return read
 }
 
 // leadingDimension returns the one that all of r's tensors have, and into which their values divide, or else 0.
