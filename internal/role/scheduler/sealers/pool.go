@@ -69,14 +69,6 @@ func (s *sealer) hasSlot(lane service.Lane) bool {
 	return s.allRunning() < s.slots || 2*s.running[lane] < s.slots
 }
 
-// rivals counts the running tasks that would slow a new task down. A sealer pauses its ordinary tasks for the in-line tasks.
-func (s *sealer) rivals(lane service.Lane) int {
-	if lane == service.InLine {
-		return s.running[lane]
-	}
-	return s.allRunning()
-}
-
 // A waiter is an attempt that has no slot yet.
 type waiter struct {
 	lane  service.Lane
@@ -185,7 +177,7 @@ func (p *Pool) deal() {
 		best := usual(live, w.lane, quickGuess)
 		// A slot has cores of its own, so even a full sealer takes only about twice as long as an idle sealer.
 		wait := func(s *sealer) time.Duration {
-			return s.expected(w.lane, best) * time.Duration(s.slots+s.rivals(w.lane)) / time.Duration(s.slots)
+			return s.expected(w.lane, best) * time.Duration(s.slots+s.allRunning()) / time.Duration(s.slots)
 		}
 		var chosen *sealer
 		for _, s := range live {
