@@ -27,14 +27,15 @@ type boundaries struct {
 	// held are of the chunks that this prover ran. borrowed were fetched for a slice,
 	// and its neighbour may read them too.
 	held, borrowed cache
-	// recomputing has a token for each lost chunk that is being run.
-	recomputing *turns.Tokens
-	timedOut    sync.Map // a holder's name to a time.Time
+	// recomputing has a token for each lost chunk that is being run. Tasks that yield have recomputingSlowly, since one
+	// that is paused runs its chunk on one thread, and the task that paused it must not wait for that.
+	recomputing, recomputingSlowly *turns.Tokens
+	timedOut                       sync.Map // a holder's name to a time.Time
 }
 
 func (b *boundaries) init(taskMemory int64) {
 	b.held.limit, b.borrowed.limit = int(boundaryShare(taskMemory)), 64<<20
-	b.recomputing = turns.NewTokens(1, 1)
+	b.recomputing, b.recomputingSlowly = turns.NewTokens(1, 1), turns.NewTokens(1, 0)
 }
 
 func (b *boundaries) get(ref proverapi.BoundaryRef) []byte {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
@@ -52,4 +53,15 @@ func TestACallThatHangsIsTriedAgain(t *testing.T) {
 	if must(call(t.Context(), n, proverapi.InputCall, new(proverapi.Ref))); tries.Load() < 2 {
 		t.Error("the first try was answered")
 	}
+}
+
+func TestNoTaskWaitsToRecomputeBehindALessUrgentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(node)
+		n.boundaries.init(0)
+		for _, order := range []proverapi.Order{{Yields: true}, {}, {Lane: service.InLine}} {
+			a := &attempt{node: n, Order: order}
+			must(a.awaitRecomputing(service.WithLane(t.Context(), order.Lane)))
+		}
+	})
 }

@@ -14,8 +14,9 @@ import (
 // cores divides the prover's cores among the work that is computing.
 //
 //  1. An in-line task may use them all, and keeps the part that it takes free of other work's helpers.
-//  2. All other work shares the rest. Each piece of it keeps one thread, so in-line tasks can't starve it.
-//  3. A task that duty.Paused names loses its helpers at once, and stops at its proof's next challenge. It keeps its memory.
+//  2. All other work shares the rest. Each task keeps one thread unless it is paused, so in-line tasks can't starve any that is due.
+//  3. A task that yields is paused if duty.Paused says so, or while the in-line tasks take more cores than there are. It loses its
+//     helpers at once, and stops at its proof's next challenge. It keeps its memory.
 //  4. Work that nobody waits for has no helpers beside a task that does not yield.
 type cores struct {
 	count, width int
@@ -103,8 +104,9 @@ func (c *cores) change(f func()) {
 		}
 	}
 	left := c.count - int(inLine*coresPerWidth)
+	crowded := left < 0
 	for i, e := range tasks {
-		if e.paused = duty.Paused(uses, i, c.width); !e.paused {
+		if e.paused = duty.Paused(uses, i, c.width) || crowded && uses[i].Yields; !e.paused {
 			left-- // for its own thread
 		}
 	}

@@ -62,11 +62,12 @@ func TestWhoPausesATaskThatYields(t *testing.T) {
 		beside []float64
 		paused bool
 	}{
-		"a large live task on 8 cores":  {8, service.Ordinary, []float64{large}, true},
-		"a large live task on 12 cores": {12, service.Ordinary, []float64{large}, false},
-		"one narrow task":               {4, service.Ordinary, []float64{narrow}, false},
-		"two narrow tasks":              {4, service.Ordinary, []float64{narrow, narrow}, true},
-		"any in-line tasks":             {4, service.InLine, []float64{large, large}, false},
+		"a large live task on 8 cores":         {8, service.Ordinary, []float64{large}, true},
+		"a large live task on 12 cores":        {12, service.Ordinary, []float64{large}, false},
+		"one narrow task":                      {4, service.Ordinary, []float64{narrow}, false},
+		"two narrow tasks":                     {4, service.Ordinary, []float64{narrow, narrow}, true},
+		"an in-line task that takes all cores": {4, service.InLine, []float64{1}, false},
+		"an in-line task on one core":          {1, service.InLine, []float64{narrow}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cores := newCores(c.cores)
@@ -134,4 +135,13 @@ func TestATaskThatYieldsWorksUnderAPatientLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestInLineTasksNeverPauseATaskThatIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCores(1)
+		if begin(t, c, service.InLine, 2, 2); !passes(t.Context(), c, 1)() {
+			t.Error("it was paused")
+		}
+	})
 }

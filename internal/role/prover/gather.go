@@ -136,7 +136,7 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 // recompute runs a chunk for the sake of one of its tensors, unless another task
 // has done so meanwhile. If it runs it, it returns the other tensors too.
 func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.BoundaryRef) ([]byte, map[duty.Digest][]byte, error) {
-	release, err := a.boundaries.recomputing.Take(ctx, 1)
+	release, err := a.awaitRecomputing(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -150,4 +150,12 @@ func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.B
 	}
 	_, all := a.forward(ctx, cut, *claims)
 	return all[ref.Hash], all, nil
+}
+
+// awaitRecomputing waits for the attempt's turn to run chunks again.
+func (a *attempt) awaitRecomputing(ctx context.Context) (release func(), _ error) {
+	if a.Yields {
+		return a.boundaries.recomputingSlowly.Take(ctx, 1)
+	}
+	return a.boundaries.recomputing.Take(ctx, 1)
 }

@@ -19,7 +19,7 @@ func prove(build func() ([]byte, error)) (_ []byte, err error) {
 
 // audit runs a slice's chunks, and disputes the first whose boundaries are not those that the scheduler named.
 func (a *attempt) audit(ctx context.Context, in *proverapi.Input) error {
-	release, err := a.boundaries.recomputing.Take(ctx, 1)
+	release, err := a.awaitRecomputing(ctx)
 	if err != nil {
 		return err
 	}
