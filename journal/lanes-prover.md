@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 2.7 times the peak, an in-line call's forward pass took 42 ms where it computes for 3, its slices 118 and its stack 143. The 60M model's live calls had a p99 of 3 s in the first 20 s, and 1.9 later.
+At 2.7 times the peak, an in-line call's forward pass took 42 ms where it computes for under 10, its slices 118 and its stack 143. The 60M model's live calls had a p99 of 3 s in the first 20 s, and 1.9 later.
 A prover knew only which tasks yield. Those paused whole, at their next challenge, so an in-line task first shared the cores and then left most of them idle.
 
 All figures below are from six threads of a Xeon, on a machine with a load of 30 to 70 on its 32. So the variants ran in turns within one process, and times that are in different tables can't be compared. A stack has three members.
@@ -19,7 +19,8 @@ A small proof is 200 to 350 loops of about 0.2 ms. One call of a bulk proof's lo
 
 Beside one slice of 2,048 rows, whose calls are shorter, sharing was nearly as good: 110 and 134 ms, against 92 and 85. A pause at the next challenge gave 97 and 94, and left the slice a tenth slower than the limit did.
 
-So an in-line task keeps two, four or eight cores free of helpers, by its size. Other tasks go on with the rest, and with one thread each at least, so they can't starve and no rule has to end their pause. Trials, recomputing, loading and warming are all bound so.
+So an in-line task keeps two, four or eight cores free of helpers, by its size. Other tasks go on with the rest, and with one thread each at least. Trials, recomputing, loading and warming are all bound so.
+Only while in-line tasks take more cores than the prover has, as on a prover of one, do the tasks that have time stop. So nothing that is due can starve.
 
 | Option | Verdict |
 |---|---|
@@ -76,6 +77,15 @@ Our first test of spinning, in separate processes, showed no gain, as [an earlie
 
 **SHA-256 ran a hundred times slower now and then.** On Intel's processors it does so after the runtime has preempted the thread, until the vector registers are cleared. A stack's 430 KB then took 40 ms, and a seal hashes them twice: 3.6 ms on average.
 The seal and the prover now clear the registers first. The seal also derives its masks beside its run, which is 1.5 ms by the profile.
+
+## Live notes
+
+`bench --scene notes --duration 45s` ran once before these changes, and once after them with the old dispatch. Both times 60 to 110 other threads wanted the machine, so **neither run can judge the 10 s**: live notes had a p99 of 25 and 37 s, with 0 and 80 notes in files proved beside them.
+The provers' logs do show why half of the threads were idle.
+
+- Each prover had a note's task for 85 to 99% of the time. For 34 to 38% it also had an in-line task, which needs two threads. In 0.3.0 a stack, or two such tasks, paused the note's on all five. That is mended.
+- One task fills only 70% of its threads. Four slices of two notes of 384 tokens took 2.5 s and 10.5 core-seconds on six. Keeping the threads awake would save 6% for 3% more processor time, and is not done for these.
+- Beside idle provers, four live batches stayed open for 9.5 to 10 s, which is their whole target. By reading, the pacer held them, and lets a batch go only when its target is spent.
 
 ## What stands in the way
 
