@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -246,4 +247,19 @@ func TestANewClientsFirstLiveRequestGoesToTheNearGateway(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClientWithNoLiveWorkOpensNoConnectionForItsProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := reach(t, (&counted{answer: after(time.Second, "")}).remote(), (&counted{answer: after(time.Second, "")}).remote())
+		for _, g := range c.gateways.all {
+			g.others[service.InLine].Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+				t.Error("it opened one")
+				return nil, net.ErrClosed
+			}
+		}
+		if c.call(t.Context(), call{method: http.MethodGet, path: "/v1/models"}); c.gateways.all[0].promptAt.Load() == 0 {
+			t.Error("it made no probe")
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -37,6 +38,8 @@ type silence struct {
 
 	// surveyed begins the survey, once, and returns a channel that is closed at its end.
 	surveyed func() <-chan struct{}
+	// inLineAt is when the last attempt in that lane began, in Unix nanoseconds.
+	inLineAt atomic.Int64
 
 	mu   sync.Mutex
 	open map[*watchdog]*gateway
@@ -55,11 +58,7 @@ func newSilence(all []*gateway, link *linkGauge) *silence {
 }
 
 // probePulse takes any refusal but a server's error as an answer, since a proxy may bar the path.
-func probePulse(ctx context.Context, g *gateway) error {
-	return g.askPulse(ctx, g.others[service.InLine])
-}
-
-func (g *gateway) askPulse(ctx context.Context, via *http.Client) error {
+func (g *gateway) probePulse(ctx context.Context, via *http.Client) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/v1/pulse", nil)
 	if err != nil {
 		return err
@@ -88,6 +87,9 @@ func (s *silence) guard(g *gateway, c call, attempt *watchdog) (done func()) {
 	if costly || len(s.all) == 1 {
 		return func() {}
 	}
+	if c.lane == service.InLine {
+		s.inLineAt.Store(time.Now().UnixNano())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.open) == 0 {
@@ -107,7 +109,14 @@ func (s *silence) guard(g *gateway, c call, attempt *watchdog) (done func()) {
 
 // watch begins with a pause, so that a quick call costs no probe.
 func (s *silence) watch(ctx context.Context) {
-	watcher := pulse.Watcher[*gateway]{Probe: probePulse, Linger: time.Minute, Life: ctx}
+	// A probe has no token, and a gateway keeps few connections that have shown none. So the probes go on a connection that calls use.
+	probe := func(ctx context.Context, g *gateway) error {
+		if recent(s.inLineAt.Load()) {
+			return g.probePulse(ctx, g.others[service.InLine])
+		}
+		return g.probePulse(ctx, g.others[service.Ordinary])
+	}
+	watcher := pulse.Watcher[*gateway]{Probe: probe, Linger: time.Minute, Life: ctx}
 	pulses, received, receivedAt := make([]*pulse.Pulse, len(s.all)), make([]int64, len(s.all)), make([]time.Time, len(s.all))
 	for began := time.Now(); process.Sleep(ctx, pulse.Every/2); {
 		for i, g := range s.all {
@@ -139,7 +148,7 @@ func (s *silence) survey(done chan<- struct{}) {
 	var probing sync.WaitGroup
 	for i, g := range s.all {
 		probing.Go(func() {
-			if near[i] = g.askPulse(ctx, g.submissions[service.InLine]) == nil; near[i] {
+			if near[i] = g.probePulse(ctx, g.submissions[service.InLine]) == nil; near[i] {
 				time.AfterFunc(pulse.FarBy, stop)
 			}
 		})

@@ -44,7 +44,7 @@ class TestModels(unittest.TestCase):
             sliceproof.run(onnx, {"claim": x[:1] + 1e6})
         self.assertEqual([port["name"] for port in sliceproof.inspect(onnx)["inputs"]], ["claim"])
 
-    def test_a_file_is_inspected_once_for_many_runs_but_again_once_it_has_changed(self):
+    def test_a_file_is_inspected_once_for_many_runs_but_again_once_it_has_changed(self) -> None:
         path = self.folder / "model.onnx"
         with mock.patch.object(sliceproof._program, "run", wraps=sliceproof._program.run) as program:
             for more in b"", b"", b"\x32\x01x":  # which is a doc_string
