@@ -22,7 +22,8 @@ const (
 	overdueTime = 300 * time.Millisecond
 	// heldOverdueTime is for a wait, which lasts until its result has been proved.
 	heldOverdueTime = time.Second
-	graceTime       = 200 * time.Millisecond
+	// graceTime outlasts a busy host's usual pauses, since a region's whole load moves when its gateway loses a race.
+	graceTime = 400 * time.Millisecond
 )
 
 var errOutrun = errors.New("another gateway answered the same call far sooner")
