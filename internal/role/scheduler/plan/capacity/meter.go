@@ -9,7 +9,6 @@ package capacity
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
@@ -35,14 +34,15 @@ const (
 	// taskNoise is that of one task's time, when all its factors are known.
 	taskNoise = 0.1
 	// What is new starts with these.
-	unknownVersion, unknownKind, unknownProver = 2, 0.3, 2
+	// A new prover is more like the others than a new version is like its prediction. Otherwise the provers that a version's
+	// trial is the first to time would share that prediction's error.
+	unknownVersion, unknownKind, newProver = 2, 0.3, 0.5
+	// A prover that has restarted, or is tried again, may have changed by so much.
+	unknownProver = 2
 	// Each factor is taken to drift by so much with each task, and the provers' also with each idle second.
 	versionDrift, kindDrift, proverDrift, fleetDrift = 1e-4, 1e-4, 1e-3, 2e-3
 	idleDrift                                        = 2e-3
 )
-
-// staleAfter is how long a slow prover is believed to be slow without being timed again.
-const staleAfter = 2 * time.Minute
 
 // Costs correct one version's predicted loads.
 type Costs struct {
@@ -125,9 +125,10 @@ type Speed struct {
 	Session uint64 `json:"session,omitempty"`
 	Cores   int    `json:"cores,omitempty"`
 
-	// timed is when any of its tasks was last timed. tried leaves out the brief tasks, of which only the late ones are timed. Some tasks of
-	// every prover stall, so those would keep a wrong speed from ever going stale.
-	timed, tried time.Time
+	// timed is when the prover's speed was last measured.
+	timed time.Time
+	// slowSince is when the prover came to be SlowBias times slower than the fast provers, or zero if it is not.
+	slowSince time.Time
 	// sustained is the speed averaged over the last seconds, or 0 if there is no average yet.
 	sustained float64
 	// overtaken says that its last attempt lost to a copy.
@@ -140,8 +141,8 @@ type Meter struct {
 	timed     time.Time // when any task last was
 	live      []Prover
 	refreshed time.Time
-	// These are the logarithms of the median and the highest speed of the live provers that have been timed.
-	typical, best float64
+	// These are the logarithms of the median and the FastSpeed of the live provers that have been timed.
+	typical, fast float64
 	throughput
 	stacks
 }
@@ -165,7 +166,7 @@ func NewMeter(now time.Time, record Record, sizes shape.StackSizes) *Meter {
 	}
 	m.record.Provers = map[string]Speed{}
 	for name, s := range record.Provers {
-		s.timed, s.tried = now, now
+		s.timed = now
 		m.record.Provers[name] = s
 	}
 	return m
@@ -194,7 +195,7 @@ const sustainedOver = 8 * time.Second
 func (m *Meter) Refresh(now time.Time, live []Prover) {
 	step := min(float64(now.Sub(m.refreshed))/float64(sustainedOver), 1)
 	m.live, m.refreshed = live, now
-	var logs []float64
+	var speeds []float64
 	for _, p := range live {
 		if s := m.record.Provers[p.Name]; s.Session != 0 && s.Session != p.Session && s.Cores != p.Cores {
 			m.Forget(p.Name)
@@ -204,7 +205,12 @@ func (m *Meter) Refresh(now time.Time, live []Prover) {
 				s.Session, s.Variance = p.Session, unknownProver
 			}
 			s.Cores = p.Cores
-			logs = append(logs, s.Log)
+			speeds = append(speeds, math.Exp(s.Log))
+			if s.Log+math.Log(SlowBias) >= m.fast {
+				s.slowSince = time.Time{}
+			} else if s.slowSince.IsZero() {
+				s.slowSince = now
+			}
 			// Until a prover is well known, its latest speed is the best that there is.
 			if s.sustained == 0 || s.Variance > taskNoise {
 				s.sustained = m.speed(s)
@@ -213,20 +219,28 @@ func (m *Meter) Refresh(now time.Time, live []Prover) {
 			m.record.Provers[p.Name] = s
 		}
 	}
-	if len(logs) > 0 {
-		slices.Sort(logs)
-		m.typical, m.best = logs[len(logs)/2], logs[len(logs)-1]
+	if len(speeds) > 0 {
+		m.fast = math.Log(FastSpeed(speeds))
+		m.typical = math.Log(speeds[len(speeds)/2])
 	}
 }
 
-// Speed is the work that a prover does in a second, with its cores to itself. One that has not been
-// timed for long, while others were, is taken to be as fast as any, so that it gets tasks and is timed.
+// Speed is the work that a prover does in a second, with its cores to itself. A prover that is new, or is
+// due for a retry, is taken to be fast, so that it gets tasks and is timed.
 func (m *Meter) Speed(name string) float64 {
 	s, ok := m.record.Provers[name]
-	if !ok || m.timed.Sub(s.tried) > staleAfter {
-		s.Log = m.best
+	if !ok || m.isDueForRetry(s) {
+		s.Log = m.fast
 	}
 	return m.speed(s)
+}
+
+// Measured is a prover's Speed, whether or not it is due for a retry.
+func (m *Meter) Measured(name string) float64 {
+	if s, ok := m.record.Provers[name]; ok {
+		return m.speed(s)
+	}
+	return m.Speed(name)
 }
 
 // Sustained is a prover's Speed over the last seconds, or 0 if it has not been timed.
@@ -280,7 +294,7 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	}
 	// A trial can't tell a change in the provers from an error in the prediction. If it moved their
 	// factors, that would change the forecast of every other version.
-	if !t.Trial || s.Variance > taskNoise {
+	if !m.isBrief(work) && (!t.Trial || s.Variance > taskNoise) {
 		powers = append(powers, power{&s.Factor, -1, proverDrift})
 	}
 	if !t.Trial {
@@ -296,31 +310,31 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	m.recordDone(t.Started, t.Ended, rates.Work(t.Kind, t.Load))
 }
 
-// A task that should take under messageTime, and is answered within slowMessages, says nothing of any speed.
+// A brief task that is answered within slowMessages says nothing of its version's costs either.
 const slowMessages = 0.05
 
-// isAllMessages reports whether an attempt is too short to learn from. Suppose that an idle prover is given a run of tasks which
-// take a millisecond each. Their times are those of their messages, and may make the prover seem slow. A slow prover gets only
-// such tasks, so no longer task would ever correct that. A prover's first timing counts all the same, or the prover would have no speed.
+// isAllMessages reports whether an attempt is too short to learn from. A prover's first attempt counts all the same, or the prover would have no speed.
 func (m *Meter) isAllMessages(t Timing, work float64) bool {
 	_, timedBefore := m.record.Provers[t.Prover]
 	return timedBefore && m.isBrief(work) && t.Service < slowMessages
 }
 
+// isBrief reports whether a task should take less than its messages do. Suppose that a new prover's first task should take a
+// millisecond, and that its answer is 50 ms on the way. The prover would seem fifty times slower than it is. So a brief task never times its prover.
 func (m *Meter) isBrief(work float64) bool {
-	return work/m.speed(Speed{Factor: Factor{Log: m.best}}) < messageTime
+	return work/m.speed(Speed{Factor: Factor{Log: m.fast}}) < messageTime
 }
 
-// Overtaken learns from an attempt that lost to its copy. Its prover is at least as slow as that shows,
-// and one that always lost would otherwise never be timed. But a single stall says nothing of a prover
+// Overtaken learns from an attempt that lost to its copy. The attempt is taken to have been half done, since a prover
+// that always lost would otherwise never be timed. But a single stall says nothing of a prover
 // whose speed is known.
 func (m *Meter) Overtaken(costs Costs, t Timing) {
 	rates := m.costsOf(&costs, t.Kind).Rates()
 	work := rates.Work(t.Kind, t.Load)
 	s := m.age(t, work)
 	expected := work / m.speed(s)
-	if t.Service > expected && (s.overtaken || s.Variance > taskNoise) {
-		correct(t.Service, expected, power{&s.Factor, -1, proverDrift})
+	if !m.isBrief(work) && t.Service > expected && (s.overtaken || s.Variance > taskNoise) {
+		correct(2*t.Service, expected, power{&s.Factor, -1, proverDrift})
 	}
 	s.overtaken = true
 	m.record.Provers[t.Prover] = s
@@ -334,13 +348,15 @@ func (m *Meter) age(t Timing, work float64) Speed {
 	}
 	s, ok := m.record.Provers[t.Prover]
 	if !ok {
-		s.Factor = Factor{m.best, unknownProver}
+		s.Factor, s.timed = Factor{m.fast, newProver}, t.Started
 	}
 	s.Session = t.Session
-	if !ok || !m.isBrief(work) {
-		s.tried = t.Ended
+	if !m.isBrief(work) {
+		if m.isDueForRetry(s) { // so that one task can show that the prover is slow no longer
+			s.Variance = unknownProver
+		}
+		grow(&s.Factor, &s.timed)
 	}
-	grow(&s.Factor, &s.timed)
 	grow(&m.record.Fleet, &m.timed)
 	return s
 }

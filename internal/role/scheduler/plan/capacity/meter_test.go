@@ -48,6 +48,14 @@ func TestTasksThatAreAllMessagesDoNotMakeAProverSeemSlow(t *testing.T) {
 	}
 }
 
+func TestAFirstTaskThatIsAllMessagesDoesNotMakeAProverSeemSlow(t *testing.T) {
+	p := newPair()
+	p.Forget("second")
+	if p.finish("second", shape.Ends, 0.001, 0.06); p.secondSeemsSlow() {
+		t.Error("the speeds are", p.Speed("first"), p.Speed("second"))
+	}
+}
+
 func TestAProverThatGetsOnlySuchTasksIsTriedAgain(t *testing.T) {
 	p := newPair()
 	for range 50 {
@@ -57,7 +65,7 @@ func TestAProverThatGetsOnlySuchTasksIsTriedAgain(t *testing.T) {
 	if !p.secondSeemsSlow() {
 		t.Fatal("its slices did not show that the prover was slow")
 	}
-	for end := p.now.Add(staleAfter + time.Second); p.now.Before(end); {
+	for end := p.now.Add(lastRetry + time.Second); p.now.Before(end); {
 		p.slice("first", 0.3)
 		p.finish("second", shape.Ends, 0.001, 0.005)
 		// Some of those tasks stall.

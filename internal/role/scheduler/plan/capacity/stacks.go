@@ -48,7 +48,7 @@ func (m *Meter) StackSizes() shape.StackSizes { return m.sizes }
 // LargestStack is the size up to which members should share a stack.
 func (m *Meter) LargestStack() shape.StackSize { return m.largest }
 
-// LimitStacks keeps shared stacks to so much memory, and to so many seconds of the fastest prover's time. The second
+// LimitStacks keeps shared stacks to so much memory, and to so many seconds of a fast prover's time. The second
 // bound gives way while the sealers or the stores would take longer than that prover does. So many versions may share them.
 func (m *Meter) LimitStacks(memory int64, seconds float64, versions int) {
 	m.largest, m.versions = m.sizes[0], versions
@@ -89,9 +89,9 @@ func (m *Meter) StackWork(load shape.Load) float64 {
 // sizeWork is that of a stack whose wirings its prover has hashed.
 func (m *Meter) sizeWork(size shape.StackSize) float64 { return m.StackWork(m.sizes.Load(size, 0)) }
 
-// stacking is the seconds that the fastest prover takes for a stack.
+// stacking is the seconds that a fast prover takes for a stack.
 func (m *Meter) stacking(size shape.StackSize) float64 {
-	return m.sizeWork(size) / m.speed(Speed{Factor: Factor{Log: m.best}})
+	return m.sizeWork(size) / m.speed(Speed{Factor: Factor{Log: m.fast}})
 }
 
 // usualStack is the size in which a member can expect to ride, and its share of that.

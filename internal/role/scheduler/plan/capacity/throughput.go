@@ -169,17 +169,11 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 	return pool
 }
 
-// SlowBias is how many times slower than the fastest a prover must be to get no task that a batch would wait for.
-const SlowBias = 2
-
-// VerySlow is how many times slower it must be for no batch to be closed for its sake, and to get no first copy.
-const VerySlow = 8
-
-// meanOfFast takes speeds in descending order.
 func meanOfFast(speeds []float64) float64 {
 	var sum, n float64
+	fast := FastSpeed(slices.Clone(speeds))
 	for _, speed := range speeds {
-		if speed*SlowBias >= speeds[0] {
+		if speed*SlowBias >= fast {
 			sum, n = sum+speed, n+1
 		}
 	}

@@ -49,7 +49,7 @@ type Version struct {
 	Team *Team
 	// Quiet says that its live requests wait for longer than the target, so that the busier versions' need not.
 	Quiet bool
-	// Fastest is the highest of their speeds, and Fast the sum of those that are not much lower.
+	// Fastest is the capacity.FastSpeed of their speeds, and Fast the sum of those that are not much lower.
 	Fastest, Fast float64
 	Rates         capacity.Rates
 	Forecasts     []capacity.Forecast // of each class that they have the memory for

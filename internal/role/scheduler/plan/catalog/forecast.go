@@ -122,10 +122,11 @@ func (v *Version) chooseEligible(now time.Time, live []*fleet.Prover) {
 }
 
 func (c *Catalog) rankSpeeds(v *Version) {
-	v.Fastest, v.Fast = 0, 0
-	for _, prover := range v.Eligible {
-		v.Fastest = max(v.Fastest, c.meter.Speed(prover.Name))
+	speeds := make([]float64, len(v.Eligible))
+	for i, prover := range v.Eligible {
+		speeds[i] = c.meter.Speed(prover.Name)
 	}
+	v.Fastest, v.Fast = capacity.FastSpeed(speeds), 0
 	for _, prover := range v.Eligible {
 		if speed := c.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.Fastest {
 			v.Fast += speed / prover.Crowding()
