@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
@@ -54,6 +55,15 @@ func (p *Planner) Tick(now time.Time) {
 // event, so the planner does that once, at the end of the burst or at the next tick.
 func (p *Planner) SetBurst(more bool) {
 	if p.burst = more; p.dispatchOwed {
+		p.dispatch()
+	}
+}
+
+// dispatchIn follows an event that concerns one lane. In-line tasks wait for no burst to end.
+func (p *Planner) dispatchIn(lane service.Lane) {
+	if lane == service.InLine {
+		p.dispatcher.DispatchInLine()
+	} else {
 		p.dispatch()
 	}
 }

@@ -60,11 +60,17 @@ func TestTheLargestBulkJobHasNoLiveWorkRefused(t *testing.T) {
 // measurements, and takes new ones while their host is slower still.
 func TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart(t *testing.T) {
 	knownbug.Expect(t, "KN21")
+	for seed := uint64(0); seed < 100 && !t.Failed(); seed++ { // about one in eight shows it
+		startAStarvedClusterSlowly(t, seed)
+	}
+}
+
+func startAStarvedClusterSlowly(t *testing.T, seed uint64) {
 	const speed = 0.06
 	provers := crowd(4, 2)
 	host := provers[0].host
 	host.speed = speed
-	s := newCluster(t, 1, Config{Deadline: 40 * time.Second, Target: 5 * time.Second}, provers)
+	s := newCluster(t, seed, Config{Deadline: 40 * time.Second, Target: 5 * time.Second}, provers)
 	s.sealTime, s.sealers, s.wiring = 3*time.Second, make([]time.Time, 2), 0.12
 	s.elect()
 	s.mustPublish(smallModel(0).withKeys(0.3))
@@ -86,46 +92,5 @@ func TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart(t *testing.T) {
 	host.speed = speed
 	if refused := refusedAfterAMinute(); refused > usually+0.01 {
 		t.Errorf("a minute later it refuses %.0f%% of its load, where it refused %.0f%%", 100*refused, 100*usually)
-	}
-}
-
-// Dispatch counts on a trial's task to make way for an in-line task, but a trial's never does.
-func TestInLineCallsKeepTheirWaitBesideATrial(t *testing.T) {
-	knownbug.Expect(t, "DES6")
-	p99 := func(publishing bool) float64 {
-		s := newQuickSim(t, 1)
-		s.kill(s.provers[2:]...)
-		s.idle(10 * time.Second)
-		large := stacked(20, 20, 0.05, 6, 8)
-		if publishing {
-			s.startPublishing(large)
-		}
-		s.serve(30*time.Second, func() {
-			if publishing {
-				s.planner.Try(s.now, large.digest)
-			}
-		})
-		return s.inLine().p99
-	}
-	if beside, alone := p99(true), p99(false); beside > 1.25*alone {
-		t.Errorf("their p99 is %.2f s beside trials of a large model, and %.2f s alone", beside, alone)
-	}
-}
-
-// Each prover is judged against the fastest, so beside one that is, or only seems, over twice as fast, all the others count as slow.
-func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
-	knownbug.Expect(t, "DES8")
-	p99 := func(speed float64) float64 {
-		provers := separate(24, 4)
-		provers[0].host.speed = speed
-		s := newCluster(t, 1, prompt, provers)
-		s.mustPublish(sixtyMillion(0))
-		s.run(3000, 20*time.Second)
-		s.reset()
-		s.run(3000, 30*time.Second)
-		return s.quantile(0.99)
-	}
-	if beside, equal := p99(3), p99(1); beside > 1.25*equal {
-		t.Errorf("the p99 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
 	}
 }

@@ -64,6 +64,7 @@ func (p *Planner) HearStalled(now time.Time, name string, attempts []uint64) {
 		return
 	}
 	if p.dispatcher.SetStalled(prover, attempts) {
+		p.dispatcher.DispatchInLine()
 		p.dispatch()
 	}
 }
@@ -144,7 +145,7 @@ func (p *Planner) Deliver(now time.Time, name string, id uint64) (_ *command.Att
 		return nil, false
 	}
 	p.work.Deliver(a)
-	p.dispatch()
+	p.dispatchIn(a.Job.Lane)
 	return a.Order, p.judge.Trusts(a)
 }
 
@@ -152,7 +153,7 @@ func (p *Planner) Deliver(now time.Time, name string, id uint64) (_ *command.Att
 func (p *Planner) Conclude(now time.Time, a *command.Attempt, result command.Result) {
 	p.clock.Advance(now)
 	if p.judge.Conclude(a, result) {
-		p.dispatch()
+		p.dispatchIn(a.Batch.Lane)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/dispute"
@@ -108,7 +109,7 @@ type job struct {
 	// reportAt is when its stall is reported, or zero.
 	reportAt time.Time
 	sent     bool
-	paused   bool
+	cores    float64 // that it has in this step
 }
 
 func idOf(a *command.Attempt) duty.TaskID {
@@ -196,27 +197,39 @@ func (s *sim) obey(p *simProver) {
 	}
 }
 
-// computing counts the jobs that are, and marks those that are paused.
-func (p *simProver) computing() (n float64) {
-	room := float64(duty.Width(p.offer().Slots))
+// divide gives each job its cores for one step, and returns their sum. In-line jobs take what they can use, and the others share what is left, with at least a thread each.
+func (p *simProver) divide() (sum float64) {
+	var lanes [service.Lanes][]*job
+	var uses []duty.Use
 	for _, j := range p.jobs {
-		if j.left > 0 && !j.state.Job.Yields {
-			n, room = n+1, room-duty.Takes(j.Memory, j.Narrow)
+		if j.cores = 0; j.left <= 0 {
+			continue
+		}
+		if lanes[j.Batch.Lane] = append(lanes[j.Batch.Lane], j); j.Batch.Lane == service.Ordinary {
+			uses = append(uses, duty.Use{Takes: duty.Takes(j.Memory, j.Narrow), Yields: j.state.Job.Yields})
 		}
 	}
-	urgent := n > 0
-	for _, j := range p.jobs {
-		yields := j.left > 0 && j.state.Job.Yields
-		if j.paused = yields && urgent && room <= 0; yields && !j.paused {
-			n, room = n+1, room-1
+	var unpaused []*job
+	for i, j := range lanes[service.Ordinary] {
+		if !duty.Paused(uses, i, duty.Width(p.offer().Slots)) {
+			unpaused = append(unpaused, j)
 		}
 	}
-	return n
+	for _, jobs := range [][]*job{lanes[service.InLine], unpaused} {
+		left := max(p.cores-sum, min(p.cores, float64(len(jobs))))
+		for _, j := range jobs {
+			j.cores = min(cmp.Or(p.taskCores, maxTaskCores), left/float64(len(jobs)))
+			sum += j.cores
+		}
+	}
+	for _, j := range p.jobs {
+		j.cores /= max(1, sum/p.cores)
+	}
+	return min(sum, p.cores)
 }
 
 // compute lets the provers work for one step, and delivers what they finish.
 func (s *sim) compute() {
-	asks := func(p *simProver) float64 { return min(p.cores, cmp.Or(p.taskCores, maxTaskCores)*p.computing()) }
 	var busy []*simProver
 	for _, p := range s.provers {
 		if len(p.jobs) > 0 {
@@ -224,13 +237,11 @@ func (s *sim) compute() {
 		}
 	}
 	for _, p := range busy {
-		p.host.asked += asks(p)
+		p.host.asked += p.divide()
 	}
 	for _, p := range busy {
-		each := p.host.speed * asks(p) / max(1, p.computing()) / max(1, p.host.asked/p.host.cores) * step.Seconds()
 		for _, j := range slices.Clone(p.jobs) {
-			switch {
-			case j.paused:
+			switch each := p.host.speed * j.cores / max(1, p.host.asked/p.host.cores) * step.Seconds(); {
 			case j.left > 0:
 				s.coreSeconds += min(each, j.left)
 				if j.state.Batch.InLine {

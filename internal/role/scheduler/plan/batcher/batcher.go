@@ -270,7 +270,7 @@ func (c *Batcher) Closing(v *catalog.Version) bool { return c.clock.Since(c.noti
 func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
 	idle := func(prover *fleet.Prover) bool {
 		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*capacity.VerySlow >= v.Fastest
-		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(f.Memory)
+		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(service.Ordinary, f.Memory)
 	}
 	return len(c.work.UnderWay()) == len(c.work.Batches) && slices.ContainsFunc(v.Eligible, idle)
 }

@@ -11,23 +11,23 @@ import (
 // SetConvoyQueues lists the versions whose next batches will close with convoys, so that no other stack waits for them.
 func (d *Dispatcher) SetConvoyQueues(versions map[*catalog.Version]bool) { d.convoyQueues = versions }
 
-// ridesWithConvoy reports whether a batch's stack is its convoy's. One whose stack has failed or is late goes by the timetable.
+// ridesWithConvoy reports whether a batch's stack is its convoy's. One whose stack has failed or is late is packed again, with in-line batches only.
 func ridesWithConvoy(b *workload.Batch) bool { return b.Convoy != nil && !b.LastJoin().Assigned() }
 
 // packConvoys adds the stack of each convoy whose members are all ready, or that can wait no longer for the others.
-func (d *Dispatcher) packConvoys(stacks map[*workload.Batch]departing, awaited []*workload.Task) {
+func (r *round) packConvoys(stacks map[*workload.Batch]departing) {
 	ready, incomplete := map[*workload.Convoy][]*workload.Task{}, map[*workload.Convoy]bool{}
-	for _, b := range d.work.UnderWay() {
+	for _, b := range r.batches {
 		switch {
-		case !ridesWithConvoy(b) || slices.Contains(awaited, b.LastJoin()):
-		case d.isMember(b):
+		case !ridesWithConvoy(b):
+		case r.isMember(b):
 			ready[b.Convoy] = append(ready[b.Convoy], b.LastJoin())
 		default:
 			incomplete[b.Convoy] = true
 		}
 	}
 	for c, joins := range ready {
-		if incomplete[c] && d.clock.Now.Before(c.LeaveBy) {
+		if incomplete[c] && r.clock.Now.Before(c.LeaveBy) {
 			continue
 		}
 		units, bytes := 0, 0
@@ -40,6 +40,6 @@ func (d *Dispatcher) packConvoys(stacks map[*workload.Batch]departing, awaited [
 			units, bytes = units+t.Batch.Class.Units, bytes+own
 			return false
 		})
-		stacks[joins[0].Batch] = departing{Assignment: d.work.Stack(joins, d.meter.StackSizes().For(units))}
+		stacks[joins[0].Batch] = departing{Assignment: r.work.Stack(joins, r.meter.StackSizes().For(units))}
 	}
 }

@@ -5,9 +5,11 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/catalog"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
@@ -31,7 +33,7 @@ const (
 
 // A Dispatcher starts a workload's tasks.
 type Dispatcher struct {
-	// BackedUp says that a task is waiting for a prover.
+	// BackedUp says that an ordinary task is waiting for a prover.
 	BackedUp bool
 
 	clock     *clock.Clock
@@ -65,19 +67,23 @@ func (d *Dispatcher) SetBacklog(seconds float64) {
 	d.congested = seconds > min(d.clock.Target.Seconds(), d.clock.Mark(clock.GrowthMark))/2
 }
 
-// A round is one pass over the tasks that could start, the most urgent first.
+// A round is one pass over one lane's tasks that could start, the most urgent first.
 type round struct {
 	*Dispatcher
+	lane service.Lane
+	// batches are the lane's that are under way.
+	batches []*workload.Batch
+	// backedUp says that one of their tasks is waiting for a prover.
+	backedUp bool
 	// listed are the provers of the task in hand, eligible the responsive ones, and free those of them that had a slot
 	// when last looked at. full says that none has one, but for the tasks that get an extra slot.
 	listed   []*fleet.Prover
 	eligible []candidate
 	free     []candidate
 	full     bool
-	// least is the urgency of the least urgent batch under way.
+	// least is the urgency of the least urgent of them.
 	least   urgency
 	patient int // how many more tasks that have time may start
-	copies  int // how many more may start
 	// draining are the hosts that are being left to make room for a large task,
 	// which smaller ones would otherwise overtake for ever.
 	draining map[string]bool
@@ -92,21 +98,35 @@ type candidate struct {
 
 // Dispatch starts every task that is ready and has somewhere to run.
 func (d *Dispatcher) Dispatch() {
-	r := round{Dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}, owing: map[*fleet.Prover]bool{}}
-	d.BackedUp = false
-	r.patient = d.sparePatient()
-	r.least = inLine
+	inLine, ordinary := d.newRound(service.InLine), d.newRound(service.Ordinary)
+	inLine.dispatch()
+	ordinary.draining, ordinary.patient = inLine.draining, d.sparePatient()
+	ordinary.dispatch()
+	d.BackedUp = ordinary.backedUp
+}
+
+// DispatchInLine does the same for the in-line lane alone. It looks at no ordinary task, so a backlog does not slow it.
+func (d *Dispatcher) DispatchInLine() { d.newRound(service.InLine).dispatch() }
+
+func (d *Dispatcher) newRound(lane service.Lane) *round {
+	r := &round{Dispatcher: d, lane: lane, least: live, draining: map[string]bool{}, owing: map[*fleet.Prover]bool{}}
 	for _, b := range d.work.UnderWay() {
-		r.least = min(r.least, d.urgency(b))
+		if b.Lane == lane {
+			r.batches, r.least = append(r.batches, b), min(r.least, d.urgency(b))
+		}
 	}
-	stacks := d.leaving()
-	for _, b := range d.work.UnderWay() {
-		d.spread(b)
+	return r
+}
+
+func (r *round) dispatch() {
+	stacks := r.leaving()
+	for _, b := range r.batches {
+		r.spread(b)
 		if s, ok := stacks[b]; ok {
 			r.startStack(s)
 		}
-		ready := d.ready(b)
-		if len(ready) == 0 || !d.mayStart(b) {
+		ready := r.ready(b)
+		if len(ready) == 0 || !r.mayStart(b) {
 			continue
 		}
 		r.listCandidates(ready[0])
@@ -114,10 +134,10 @@ func (d *Dispatcher) Dispatch() {
 		for _, t := range ready {
 			switch i := slices.IndexFunc(t.ResumeOn, r.isEligible); {
 			case i >= 0:
-				d.work.Assign(d.work.Alone(t), t.ResumeOn[i])
+				r.work.Assign(r.work.Alone(t), t.ResumeOn[i])
 			case b.Whole && r.keeper(t) != nil:
 				r.startKept(t)
-			case t.Kind == shape.Slice && len(t.Attempts) == 0:
+			case t.Kind == shape.Slice && len(t.Attempts) == 0 && r.lane == service.Ordinary:
 				fresh = append(fresh, t)
 			default:
 				r.start(r.work.Alone(t), false)
@@ -134,9 +154,9 @@ func (d *Dispatcher) mayStart(b *workload.Batch) bool {
 	return (!b.Recovered || d.clock.Warm()) && !d.work.Defers(b)
 }
 
-// noteWaiting sets BackedUp if a task that is ready has found no prover.
+// noteWaiting sets backedUp if a task that is ready has found no prover.
 func (r *round) noteWaiting(t *workload.Task) {
-	r.BackedUp = r.BackedUp || len(t.Attempts) == 0 && !t.Repeat() && t.Answer() == nil && len(r.eligible) > 0 &&
+	r.backedUp = r.backedUp || len(t.Attempts) == 0 && !t.Repeat() && t.Answer() == nil && len(r.eligible) > 0 &&
 		(r.patient > 0 || !r.hasTime(t.Batch)) && r.keeper(t) == nil
 }
 
@@ -171,9 +191,9 @@ func (r *round) listCandidates(t *workload.Task) {
 		if !prover.Responsive(r.clock.Now) {
 			continue
 		}
-		c := candidate{prover, r.meter.Speed(prover.Name)}
+		c := candidate{prover, r.meter.Measured(prover.Name)}
 		r.eligible = append(r.eligible, c)
-		if prover.HasSlot(mostExtraSlots) {
+		if prover.HasSlot(r.lane, 1) {
 			r.free = append(r.free, c)
 		}
 	}
@@ -185,7 +205,7 @@ func (r *round) isEligible(prover *fleet.Prover) bool {
 }
 
 func (r *round) updateFull() {
-	r.full = !slices.ContainsFunc(r.free, func(c candidate) bool { return c.HasSlot(0) })
+	r.full = !slices.ContainsFunc(r.free, func(c candidate) bool { return c.HasSlot(r.lane, 0) })
 }
 
 // start assigns a task to the prover that should finish it first, or to a preferred one
@@ -195,25 +215,23 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	// A copy, or the end of a batch, must not wait for the slices of the next to make way. But a stream of them
 	// must not keep an older batch's tasks from ever finding a slot.
 	extra := 0
-	if !r.BackedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Stack) {
+	if !r.backedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Stack) {
 		extra = 1
 	}
 	// Younger batches fill the provers while a pipeline goes round, so its legs and their slices would always find them full.
 	if _, isLeg := t.Leg(); isLeg || !t.Batch.Whole && r.keeper(t.Task) != nil {
 		extra = 1
 	}
-	// A convoy's tasks all come at once, and none has the time to wait for a slot.
-	if t.Batch.Convoy != nil {
-		extra = mostExtraSlots
-	}
 	if r.hasTime(t.Batch) && r.patient <= 0 {
 		return false
 	}
-	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full && !r.outranksSome(t.Batch) {
+	if len(r.free) == 0 || isCopy && r.spareCopies() <= 0 || extra == 0 && r.full && !r.outranksSome(t.Batch) {
 		return false
 	}
 	preferred := r.preferred(t.Task)
-	hasRoom := func(p *fleet.Prover) bool { return p.Alive() && p.HasSlot(extra) && p.HasMemory(t.Memory) }
+	hasRoom := func(p *fleet.Prover) bool {
+		return p.Alive() && p.HasSlot(r.lane, extra) && p.HasMemory(r.lane, t.Memory)
+	}
 	if onlyPreferred && !slices.ContainsFunc(preferred, hasRoom) {
 		return false
 	}
@@ -226,9 +244,6 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	}
 	if r.hasTime(t.Batch) {
 		r.patient--
-	}
-	if isCopy {
-		r.copies--
 	}
 	for _, t := range t.Tasks {
 		r.makeWayForCopy(t)
@@ -268,29 +283,40 @@ func (r *round) suitable(t *workload.Task) func(candidate) bool {
 	return suits
 }
 
+// fastest is the highest speed of the eligible provers that pass a test, or 0.
+func (r *round) fastest(passes func(candidate) bool) (speed float64) {
+	for _, c := range r.eligible {
+		if c.speed > speed && passes(c) {
+			speed = c.speed
+		}
+	}
+	return speed
+}
+
 // choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
 func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prover) (best, shortOfMemory *fleet.Prover) {
 	suits := r.suitable(t.Task)
-	fastest := 0.0
-	for _, c := range r.eligible {
-		if c.speed > fastest && suits(c) {
-			fastest = c.speed
-		}
-	}
-	// A stalled task's first copy stays with its prover if all that suit are far slower. It waits for that prover
+	fastest := r.fastest(suits)
+	// A stalled task's first copy stays with its prover if all that could have it are far slower. It waits for that prover
 	// only as long as the stall took to notice, since a prover can claim to have no room for it.
-	if len(t.Attempts) == 1 && t.Copies == 0 && fastest > 0 && t.Attempts[0].Job.Service(r.clock.Now) < 2*r.work.LateAfter(t.Attempts[0]) {
+	if len(t.Attempts) == 1 && t.Copies == 0 && t.Attempts[0].Job.Service(r.clock.Now) < 2*r.work.LateAfter(t.Attempts[0]) {
 		own := t.Attempts[0].Prover
-		if speed := r.meter.Speed(own.Name); speed > capacity.VerySlow*fastest && r.isEligible(own) {
+		rival := cmp.Or(fastest, r.fastest(func(c candidate) bool { return c.Prover != own }))
+		if speed := r.meter.Measured(own.Name); rival > 0 && speed > capacity.VerySlow*rival && r.isEligible(own) {
 			fastest, suits = speed, func(c candidate) bool { return c.Prover == own }
 		}
 	}
 	// If nobody suits, all take turns. Otherwise the same liar could always look best.
 	anySuits := fastest > 0
+	// A slow prover that is due for a retry may still be slow. Neither a copy nor an in-line task has the time to find out.
+	triesSlowProvers := r.lane == service.Ordinary && !t.Assigned()
 	var bestWait float64
 	for _, c := range r.free {
-		if t.Memory > c.Memory || !c.HasSlot(max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
+		if t.Memory > c.Memory || !c.HasSlot(r.lane, max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
 			continue
+		}
+		if triesSlowProvers {
+			c.speed = r.meter.Speed(c.Name)
 		}
 		work := r.work.Work(t, c.Prover)
 		wait := r.finish(t.Task, c, work/c.speed) + t.Awaiting(c.Prover)/c.speed
@@ -300,7 +326,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		if slices.Contains(preferred, c.Prover) {
 			wait /= localityBias
 		}
-		if t.Kind == shape.Stack && (c.Prover == r.lastStack && !r.keepsStacksHome(c.Prover, wait) || c.speed*capacity.SlowBias < fastest) {
+		if t.Kind == shape.Stack && r.lane == service.Ordinary && (c.Prover == r.lastStack || c.speed*capacity.SlowBias < min(fastest, t.Batch.Version.Fastest)) {
 			wait *= turnBias
 		}
 		wait = r.byDistance(t.Task, c.Prover, wait)
@@ -311,8 +337,8 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		case !suits(c) && (anySuits || t.Answer() != nil):
 		case extra == 0 && r.wouldDelayOthers(t.Task, c.Prover):
 		case c.Distance > 0 && r.waitsForHome(t, c.Prover, wait, suits):
-		case wouldDelayBatch(t.Task, work, c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
-		case !c.HasMemory(t.Memory):
+		case r.wouldDelayBatch(t.Task, work, c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
+		case !c.HasMemory(r.lane, t.Memory):
 			if shortOfMemory == nil {
 				shortOfMemory = c.Prover
 			}

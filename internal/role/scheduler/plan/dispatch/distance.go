@@ -27,7 +27,7 @@ const homeBias = 3
 // byDistance takes the seconds in which a prover would finish a task, and returns those by which the prover is to be compared with others.
 func (r *round) byDistance(t *workload.Task, prover *fleet.Prover, seconds float64) float64 {
 	switch {
-	case r.urgency(t.Batch) >= live:
+	case !r.work.Yields(t.Batch):
 		return seconds + travel(t, prover)
 	case prover.Distance > 0:
 		return seconds / homeBias
@@ -38,16 +38,10 @@ func (r *round) byDistance(t *workload.Task, prover *fleet.Prover, seconds float
 // waitsForHome reports whether a live task should not go to a distant prover yet, because a near prover that is busy would still finish it sooner.
 // That forecast may be wrong, so the task waits for no longer than the travel would take. abroad is byDistance of the distant prover.
 func (r *round) waitsForHome(t workload.Assignment, prover *fleet.Prover, abroad float64, suits func(candidate) bool) bool {
-	if r.urgency(t.Batch) < live || t.Assigned() || r.clock.Since(t.Batch.Moved()).Seconds() >= travel(t.Task, prover) {
+	if r.work.Yields(t.Batch) || t.Assigned() || r.clock.Since(t.Batch.Moved()).Seconds() >= travel(t.Task, prover) {
 		return false
 	}
 	return slices.ContainsFunc(r.eligible, func(c candidate) bool {
 		return c.Distance == 0 && suits(c) && r.finish(t.Task, c, r.work.Work(t, c.Prover)/c.speed) < abroad
 	})
-}
-
-// keepsStacksHome reports whether a prover need not take turns at the stacks, because all others are far and it takes so few seconds.
-func (r *round) keepsStacksHome(prover *fleet.Prover, seconds float64) bool {
-	isNearRival := func(c candidate) bool { return c.Distance == 0 && c.Prover != prover }
-	return prover.Distance == 0 && seconds < r.clock.Target.Seconds()/4 && len(r.eligible) > 1 && !slices.ContainsFunc(r.eligible, isNearRival)
 }

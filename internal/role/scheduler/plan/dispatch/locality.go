@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
@@ -17,7 +18,7 @@ import (
 func (r *round) preferred(t *workload.Task) []*fleet.Prover {
 	b := t.Batch
 	node, isLeg := t.Leg() // which goes where its slice would
-	if t.Kind == shape.Run && !isLeg || t.Kind == shape.Stack || t.Narrow() {
+	if t.Kind == shape.Run && !isLeg || t.Kind == shape.Stack || r.lane == service.InLine {
 		return nil
 	} else if !isLeg {
 		node = t.Index
@@ -88,11 +89,11 @@ func (r *round) hasPlaceFor(t *workload.Task) bool {
 	if r.hasTime(t.Batch) && r.patient <= 0 {
 		return false
 	}
-	return t.Batch.Convoy != nil || slices.ContainsFunc(r.free, func(c candidate) bool { return r.hasPlaceOn(c.Prover, t) })
+	return slices.ContainsFunc(r.free, func(c candidate) bool { return r.hasPlaceOn(c.Prover, t) })
 }
 
 func (r *round) hasPlaceOn(prover *fleet.Prover, t *workload.Task) bool {
-	return !r.draining[prover.Host] && prover.HasSlot(r.extraSlots(t, prover)) && !r.wouldDelayOthers(t, prover)
+	return !r.draining[prover.Host] && prover.HasSlot(r.lane, r.extraSlots(t, prover)) && !r.wouldDelayOthers(t, prover)
 }
 
 func middleOfLongestRun(tasks []*workload.Task) (middle int) {

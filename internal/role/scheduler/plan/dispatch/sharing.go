@@ -4,72 +4,53 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/workload"
 )
 
-// The live tasks on one prover get equal shares of its cores, and the others are paused unless cores are left. So a live task
-// may start beside any that are not live, but none of those starts beside it. All other tasks pause for in-line ones.
+// In-line tasks take the cores that they need from all the others, so no other task keeps an in-line task from starting. Among the others, the
+// live tasks on one prover get equal shares, and those that yield are paused unless cores are left. So a live task may start beside any that
+// yield, but none of those starts beside it.
 
 // A task is long if it should take longMark of the deadline.
 const longMark = 0.04
 
-// An urgency says whose tasks pause for whose: the lower for the higher.
+// An urgency says whose tasks may start beside whose, in the ordinary lane: the higher beside the lower.
 type urgency int
 
 const (
-	unhurried urgency = iota
-	// A live batch is due within the target latency. A flood's batches are not, and nor are those of a version that gives
-	// way, until their own time has come.
+	yielding urgency = iota
+	// Somebody waits for the trial of a version. But a trial's task may take minutes, and a live task can't wait for that.
+	onTrial
 	live
-	inLine
 )
 
 func (d *Dispatcher) urgency(b *workload.Batch) urgency {
 	switch {
-	case b.InLine:
-		return inLine
-	case !b.Trial() && b.Due.Sub(d.clock.Now) <= d.clock.Target:
-		return live
+	case b.TriesVersion():
+		return onTrial
+	case b.Trial() || d.work.Yields(b):
+		return yielding
 	}
-	return unhurried
+	return live
 }
-
-// outranksSome reports whether some batch under way is less urgent than this one.
-func (r *round) outranksSome(b *workload.Batch) bool { return r.urgency(b) > r.least }
 
 // outranks reports whether a batch is more urgent than a job's.
 func (r *round) outranks(b *workload.Batch, job *fleet.Job) bool {
-	return r.urgency(b) > r.urgency(r.work.Attempts[job.ID].Batch)
+	return job.Lane == service.Ordinary && (r.lane == service.InLine || r.urgency(b) > r.urgency(r.work.Attempts[job.ID].Batch))
 }
 
-// pairDelay is how many times longer a narrow task takes beside another urgent task, if the cores suffice for both. That is less
-// than it would lose beside a long task, so narrow tasks gather on few provers.
-const pairDelay = 1.1
-
-// isLargeMember reports whether a batch is in a convoy, and yet pauses for in-line tasks. It has closed at the last moment, so any pause makes it late.
-func isLargeMember(b *workload.Batch) bool { return b.Convoy != nil && !b.InLine }
-
-func (r *round) isOfLargeMember(job *fleet.Job) bool {
-	return !job.Narrow && isLargeMember(r.work.Attempts[job.ID].Batch)
-}
+// outranksSome reports whether some batch of the round is less urgent than this one.
+func (r *round) outranksSome(b *workload.Batch) bool { return r.urgency(b) > r.least }
 
 // finish is how soon a prover would finish a task that takes it so many seconds alone. Each of its others takes an equal
-// share for as long as it lasts, and one that is overdue may well take as long again. But tasks of one urgency are
+// share for as long as it lasts, and one that is overdue may well take as long again. But ordinary tasks of one urgency are
 // spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
-	if t.Batch.InLine && slices.ContainsFunc(c.Jobs(), r.isOfLargeMember) {
-		return float64(len(c.Jobs())+2) * alone // as if the task shared the prover, and the large member's wait were its own
-	}
-	if t.Narrow() {
-		if crowding := c.NarrowCrowding(); crowding > 0 {
-			return alone * max(pairDelay, crowding)
-		}
-	}
-	// A large member of a convoy must tell a prover with its other slice from a prover with a small member's, which is about to end.
-	goesByTimeLeft := t.Kind == shape.Stack || isLargeMember(t.Batch) || r.outranksSome(t.Batch)
+	goesByTimeLeft := r.lane == service.InLine || t.Kind == shape.Stack || r.outranksSome(t.Batch)
 	// A live slice that could have a prover to itself must tell another batch's slice from a short task.
 	goesByLength := t.Kind == shape.Slice && r.urgency(t.Batch) == live && t.Batch.Slices < len(r.eligible)
 	if !goesByTimeLeft && !goesByLength {
@@ -83,42 +64,34 @@ func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
 			continue
 		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
-		// A large member's task yields only to the in-line task beside it, and goes on as soon as that has ended.
-		yields := job.Yields && !r.isOfLargeMember(job)
-		if yields && r.urgency(t.Batch) >= live || t.Batch.InLine && r.outranks(t.Batch, job) {
-			delay /= 4 // until it has paused
+		if r.outranks(t.Batch, job) {
+			delay /= 4 // until it has made way
 		}
 		seconds += delay
 	}
 	return seconds
 }
 
-// mostExtraSlots is how many more slots an in-line task may have. A live task may have taken the first of those.
-const mostExtraSlots = int(inLine)
-
-// extraSlots lets a task take the slots of the jobs that would pause for it: one if it is live, and two if it is in line.
-func (r *round) extraSlots(t *workload.Task, prover *fleet.Prover) (extra int) {
-	if !r.outranksSome(t.Batch) {
-		return 0
+// extraSlots lets a task take the slot of a less urgent job.
+func (r *round) extraSlots(t *workload.Task, prover *fleet.Prover) int {
+	if r.outranksSome(t.Batch) && slices.ContainsFunc(prover.JobsIn(r.lane), func(job *fleet.Job) bool { return r.outranks(t.Batch, job) }) {
+		return 1
 	}
-	for _, job := range prover.Jobs() {
-		if r.outranks(t.Batch, job) {
-			extra++
-		}
-	}
-	return min(extra, int(r.urgency(t.Batch)))
+	return 0
 }
 
-// wouldDelayOthers reports whether a task should wait, rather than share a prover that is already working. A
+// wouldDelayOthers reports whether an ordinary task should wait, rather than share a prover that is already working. A
 // second task uses the cores that the first leaves idle, but that gain matters only once work is backed up. A long
 // task leaves few cores idle, and slowing it would also delay noticing a stall.
 func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
+	if r.lane == service.InLine {
+		return false
+	}
 	others, own := 0, r.urgency(t.Batch)
-	for _, job := range prover.Jobs() {
+	for _, job := range prover.JobsIn(r.lane) {
 		a := r.work.Attempts[job.ID]
 		switch theirs := r.urgency(a.Batch); {
 		case job.Late || job.Repeat || own > theirs:
-		case a.Batch.Convoy != nil && t.Batch.Convoy == nil: // the task is paused until that short one is done
 		case theirs > own || !r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark):
 			others++
 		case t.Batch.Whole && r.work.Keeper(t) == prover: // more tasks would take the witnesses' memory
@@ -145,7 +118,7 @@ func (d *Dispatcher) SetLiveLoad(load float64) {
 }
 
 func (d *Dispatcher) hasTime(b *workload.Batch) bool {
-	return b.Patient() && b.Due.Sub(d.clock.Now) > d.clock.Target
+	return b.Patient() && d.work.Yields(b)
 }
 
 // TakesPatient reports whether one more task that has time may start.

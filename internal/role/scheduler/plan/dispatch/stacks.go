@@ -17,11 +17,10 @@ type departing struct {
 }
 
 // leaving returns the stacks that should start now. Each takes the place in line of its most urgent batch.
-func (d *Dispatcher) leaving() map[*workload.Batch]departing {
+func (r *round) leaving() map[*workload.Batch]departing {
 	stacks := map[*workload.Batch]departing{}
-	awaited := d.resumeStacks()
-	d.packByTimetable(stacks, awaited)
-	d.packConvoys(stacks, awaited)
+	r.packByTimetable(stacks, r.resumeStacks())
+	r.packConvoys(stacks)
 	return stacks
 }
 
@@ -30,11 +29,11 @@ func (d *Dispatcher) isMember(b *workload.Batch) bool {
 	return d.mayStart(b) && b.Ledger.Provable(b.LastJoin().Index) && b.LastJoin().Due(d.clock.Now)
 }
 
-// packByTimetable adds the stacks of the batches that ride with no convoy. It leaves out the awaited joins, whose stacks are being resumed.
-func (d *Dispatcher) packByTimetable(stacks map[*workload.Batch]departing, awaited []*workload.Task) {
+// packByTimetable adds the stacks of the lane's batches that ride with no convoy. It leaves out the awaited joins, whose stacks are being resumed.
+func (r *round) packByTimetable(stacks map[*workload.Batch]departing, awaited []*workload.Task) {
 	var joins []*workload.Task
-	for _, b := range d.work.UnderWay() {
-		if !ridesWithConvoy(b) && d.isMember(b) && !slices.Contains(awaited, b.LastJoin()) {
+	for _, b := range r.batches {
+		if !ridesWithConvoy(b) && r.isMember(b) && !slices.Contains(awaited, b.LastJoin()) {
 			joins = append(joins, b.LastJoin())
 		}
 	}
@@ -42,21 +41,24 @@ func (d *Dispatcher) packByTimetable(stacks map[*workload.Batch]departing, await
 		return
 	}
 	// However quick stacks are, a live member that has had a quarter of its wait leaves with the next, for the sake of the median.
-	notice := max(clock.Duration(d.meter.Notice()), d.clock.Target*3/4)
+	notice := max(clock.Duration(r.meter.Notice()), r.clock.Target*3/4)
 	members := make([]timetable.Member, len(joins))
 	for i, t := range joins {
 		members[i] = timetable.Member{
 			Units: t.Batch.Class.Units, Rows: t.Batch.Requests, Bytes: t.Batch.Version.Shape.StoredBytes(t.Batch.Requests),
 			Ready: t.Batch.Advanced, LeaveBy: t.Batch.Due.Add(-notice),
-			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: d.work.Crowded(t.Batch),
+			Again: t.Assigned(), Alone: t.NextIsRepeat(), Crowded: r.work.Crowded(t.Batch),
+		}
+		if t.Batch.TriesVersion() { // for which somebody waits
+			members[i].LeaveBy = t.Batch.Advanced
 		}
 	}
-	for _, s := range d.timetable.Pack(d.clock.Now, members, d.nextMember(), d.meter.LargestStack().Units) {
+	for _, s := range r.timetable.Pack(r.clock.Now, members, r.nextMember(), r.meter.LargestStack().Units) {
 		var tasks []*workload.Task
 		for _, i := range s.Members {
 			tasks = append(tasks, joins[i])
 		}
-		stacks[tasks[0].Batch] = departing{d.work.Stack(tasks, s.Size), &s}
+		stacks[tasks[0].Batch] = departing{r.work.Stack(tasks, s.Size), &s}
 	}
 }
 

@@ -29,7 +29,11 @@ func (d *Dispatcher) FindStragglers() {
 			}
 		}
 	}
-	d.freeSlots()
+	for _, prover := range d.fleet.Live() {
+		d.limitStuck(prover)
+		d.freeSlot(prover, service.InLine)
+		d.freeSlot(prover, service.Ordinary)
+	}
 }
 
 // SetStalled makes late those of a prover's attempts that the prover has reported, and says whether any was not late before.
@@ -50,10 +54,8 @@ func (d *Dispatcher) straggles(a *workload.Attempt) bool {
 	speed := d.meter.Speed(a.Prover.Name)
 	// A copy is left to finish, or copies would go on displacing each other.
 	isCopied := t.Copies > 0
-	// Beside one very fast prover all the others are slow, and most of a backlog's tasks would be copied.
-	canAfford := t.Batch.Service == service.Bulk && d.hasTime(t.Batch)
 	isFast := speed*capacity.SlowBias >= t.Batch.Version.Fastest
-	if left <= 0 || isCopied || canAfford || isFast {
+	if left <= 0 || isCopied || isFast {
 		return left <= 0
 	}
 	fastest := 0.0
@@ -62,52 +64,58 @@ func (d *Dispatcher) straggles(a *workload.Attempt) bool {
 			fastest = max(fastest, d.meter.Speed(other.Name))
 		}
 	}
-	// This is the test by which it was given the task. A stricter one would take many back at once.
+	// A prover's first timings are rough, so the test is more lenient than the one by which the prover was given the task.
 	left = capacity.LateFactor*d.work.Expected(a) - a.Job.Service(d.clock.Now)
-	return wouldDelayBatch(t, d.work.Expected(a)*speed, speed, fastest, float64(len(a.Prover.Jobs()))*left)
+	return d.wouldDelayBatch(t, d.work.Expected(a)*speed, speed, fastest, float64(len(a.Prover.Jobs()))*left-d.clock.Target.Seconds())
 }
 
+// spareMark is the most, as a fraction of the deadline, that a batch which has time waits for a slow prover.
+const spareMark = 0.25
+
 // wouldDelayBatch reports whether a slow prover, taking so many seconds over the task, would delay the task's batch. Less
-// urgent batches can afford more, so slow provers end up working on those.
-func wouldDelayBatch(t *workload.Task, work, speed, fastest, seconds float64) bool {
+// urgent batches can afford more, so slow provers end up working on those, and go on being timed.
+func (d *Dispatcher) wouldDelayBatch(t *workload.Task, work, speed, fastest, seconds float64) bool {
 	meanwhile := t.Batch.Before
 	if t.Kind.IsLeaf() {
 		meanwhile += t.Batch.Work / t.Batch.Version.Fast
 	}
-	return speed*capacity.SlowBias < fastest && seconds > meanwhile+capacity.SlowBias*capacity.LateFactor*work/fastest
+	if d.hasTime(t.Batch) {
+		meanwhile += min(t.Batch.Due.Sub(d.clock.Now).Seconds()/4, d.clock.Mark(spareMark))
+	}
+	isSlow := speed*capacity.SlowBias < min(fastest, t.Batch.Version.Fastest)
+	return isSlow && seconds > meanwhile+capacity.SlowBias*capacity.LateFactor*work/fastest
 }
 
-// freeSlots cancels one attempt of each prover that is too full of late attempts to be given a copy of any task.
+// freeSlot cancels one of a lane's attempts if a prover is too full of late attempts to be given a copy of any task.
 // Otherwise they would end only when the prover chose to answer. It cancels the newest, since if the prover is
 // merely slow the others are nearer to being done. A check of a forward pass is cancelled sooner, as no other
 // prover may be able to take its copy.
-func (d *Dispatcher) freeSlots() {
-	for _, prover := range d.fleet.Live() {
-		if d.limitStuck(prover); !prover.FullOfLateJobs() {
-			continue
-		}
-		attempts := d.work.Ordered(prover)
-		i := slices.IndexFunc(attempts, func(a *workload.Attempt) bool { return a.Task.Answer() != nil })
-		if i < 0 && prover.HasSlot(1) {
-			continue
-		}
-		if i < 0 {
-			i = len(attempts) - 1
-		}
+func (d *Dispatcher) freeSlot(prover *fleet.Prover, lane service.Lane) {
+	if !prover.FullOfLateJobs(lane) {
+		return
+	}
+	attempts := slices.DeleteFunc(d.work.Ordered(prover), func(a *workload.Attempt) bool { return a.Job.Lane != lane })
+	if i := slices.IndexFunc(attempts, func(a *workload.Attempt) bool { return a.Task.Answer() != nil }); i >= 0 {
 		d.takeBack(attempts[i])
+	} else if !prover.HasSlot(lane, 1) {
+		d.takeBack(attempts[len(attempts)-1])
 	}
 }
 
-// spareCopies is how many more second copies may start. If everything is late,
+// spareCopies is how many more second copies may start in the round's lane. If everything is late,
 // copying everything would only make it later.
-func (d *Dispatcher) spareCopies() int {
-	copies := 0
-	for _, a := range d.work.Attempts {
+func (r *round) spareCopies() int {
+	attempts, copies := 0, 0
+	for _, a := range r.work.Attempts {
+		if a.Job.Lane != r.lane {
+			continue
+		}
+		attempts++
 		if t := a.Task; len(t.Attempts) > 1 && t.Attempts[0] == a && !t.Stalled() && !a.Prover.Suspected() {
 			copies++
 		}
 	}
-	return 2 + len(d.work.Attempts)/8 - copies
+	return 2 + attempts/8 - copies
 }
 
 // makeWayForCopy makes way for one more attempt at a task, if it has any.
@@ -138,7 +146,7 @@ func (d *Dispatcher) spread(b *workload.Batch) {
 			continue
 		}
 		for _, prover := range d.work.Eligible(t) {
-			if len(prover.Jobs()) > 0 || !prover.Responsive(now) || t.Memory > prover.Memory || !prover.HasMemory(t.Memory) {
+			if len(prover.JobsIn(b.Lane)) > 0 || !prover.Responsive(now) || t.Memory > prover.Memory || !prover.HasMemory(b.Lane, t.Memory) {
 				continue
 			}
 			if t.TakeDropped(prover) || t.Assignments[prover] == 0 && t.Suits(now, prover) || t.KeptFrom(now, prover).Seconds() > d.clock.Mark(workload.RetryMark) {

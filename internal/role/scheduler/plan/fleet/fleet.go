@@ -2,7 +2,7 @@
 // each may be given, and how each has behaved.
 //
 // It promises that what a prover says of itself can only limit what it is given. The package does no
-// I/O, reads no clock, and of the project imports only duty.
+// I/O, reads no clock, and of the project imports only duty and service.
 package fleet
 
 import (
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
@@ -47,7 +48,8 @@ type Prover struct {
 	ended     uint64 // the last session to have left
 	slots     int    // as many as it offers, unless that is more than is usual
 	jobs      []*Job
-	has       map[[32]byte]bool // Loaded, as a set
+	lanes     [service.Lanes][]*Job // jobs, by their lanes
+	has       map[[32]byte]bool     // Loaded, as a set
 }
 
 // Alive reports whether the prover has joined and not left.

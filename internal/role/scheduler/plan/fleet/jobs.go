@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 )
 
@@ -12,13 +13,15 @@ import (
 type Job struct {
 	ID     uint64
 	Memory int64
+	// Lane says whose slots and memory it takes.
+	Lane service.Lane
 	// Late says that it is more likely stalled than running, and so takes no slot or memory.
 	Late bool
 	// Stalled says that its own prover has reported it as making no progress.
 	Stalled bool
 	// Repeat says that its task has had several attempts already, so it takes none from the start.
 	Repeat bool
-	// Yields says that it is paused while jobs that don't yield need the cores.
+	// Yields says that it is paused while ordinary jobs that don't yield need the cores.
 	Yields bool
 	// Narrow says that it needs only half the cores of a usual job.
 	Narrow bool
@@ -41,7 +44,7 @@ type host struct {
 // Start puts a job on a live prover.
 func (p *Prover) Start(now time.Time, j *Job) {
 	p.host.serve(now)
-	p.jobs, j.prover = append(p.jobs, j), p
+	p.jobs, p.lanes[j.Lane], j.prover = append(p.jobs, j), append(p.lanes[j.Lane], j), p
 	j.travel = leastRoundTrips * min(p.Distance, maxDistance).Seconds()
 }
 
@@ -50,7 +53,7 @@ func (j *Job) Stop(now time.Time) bool {
 	p := j.prover
 	if p != nil {
 		p.host.serve(now)
-		p.jobs, j.prover = remove(p.jobs, j), nil
+		p.jobs, p.lanes[j.Lane], j.prover = remove(p.jobs, j), remove(p.lanes[j.Lane], j), nil
 	}
 	return p != nil
 }
@@ -81,21 +84,19 @@ func (j *Job) SetYields(now time.Time, yields bool) {
 	j.Yields = yields
 }
 
-// unpaused lists the jobs that have a share of the cores. One that is late is taken to pause no other.
+// unpaused lists the ordinary jobs that have a share of the cores. One that is late is taken to pause no other.
 func (p *Prover) unpaused() (jobs []*Job) {
 	var uses []duty.Use
-	for _, j := range p.jobs {
-		if !j.Late {
-			uses = append(uses, duty.Use{Takes: duty.Takes(j.Memory, j.Narrow), Yields: j.Yields})
-		}
-	}
-	next := 0
-	for _, j := range p.jobs {
-		if j.Late || !duty.Paused(uses, next, duty.Width(p.slots)) {
+	for _, j := range p.lanes[service.Ordinary] {
+		if j.Late {
 			jobs = append(jobs, j)
+			continue
 		}
-		if !j.Late {
-			next++
+		uses = append(uses, duty.Use{Takes: duty.Takes(j.Memory, false), Yields: j.Yields})
+	}
+	for i, j := range slices.DeleteFunc(slices.Clone(p.lanes[service.Ordinary]), func(j *Job) bool { return j.Late }) {
+		if !duty.Paused(uses, i, duty.Width(p.slots)) {
+			jobs = append(jobs, j)
 		}
 	}
 	return jobs
@@ -104,8 +105,11 @@ func (p *Prover) unpaused() (jobs []*Job) {
 // Jobs lists a prover's jobs, oldest first. The caller must not change or keep the list.
 func (p *Prover) Jobs() []*Job { return p.jobs }
 
+// JobsIn lists those of one lane.
+func (p *Prover) JobsIn(lane service.Lane) []*Job { return p.lanes[lane] }
+
 // Service is the seconds for which a job has had its prover, as if alone on it and on its host.
-// All the jobs that share either are taken to get equal shares. It leaves out the travel, unless a short job must have had less of that.
+// The in-line jobs get equal shares, and the others share what is left. It leaves out the travel, unless a short job must have had less of that.
 func (j *Job) Service(now time.Time) float64 {
 	if j.prover != nil {
 		j.prover.host.serve(now)
@@ -124,14 +128,28 @@ func (h *host) serve(now time.Time) {
 	}
 	seconds := now.Sub(h.since).Seconds() / max(1, demand)
 	for _, p := range h.provers {
-		jobs := p.unpaused()
-		// Any beyond its slots are late, or were done for an earlier scheduler.
-		each := seconds / max(1, min(breadth(jobs), float64(p.slots+1))/p.width())
-		for _, j := range jobs {
-			j.service += each
+		left := p.width()
+		for _, j := range p.lanes[service.InLine] {
+			if !j.Late {
+				left -= duty.Takes(j.Memory, j.Narrow)
+			}
 		}
+		p.share(seconds, p.lanes[service.InLine], p.width())
+		p.share(seconds, p.unpaused(), max(left, leastWidth))
 	}
 	h.since = now
+}
+
+// In-line tasks leave the others at least leastWidth, so that none of those starves.
+const leastWidth = 0.25
+
+// share serves some jobs, which share a part of the prover's width.
+func (p *Prover) share(seconds float64, jobs []*Job, width float64) {
+	// Any beyond its slots are late, or were done for an earlier scheduler.
+	each := seconds / max(1, min(breadth(jobs), float64(p.slots+1))/width)
+	for _, j := range jobs {
+		j.service += each
+	}
 }
 
 // breadth counts some jobs, and each narrow job as a half.
@@ -142,15 +160,6 @@ func breadth(jobs []*Job) (n float64) {
 		}
 	}
 	return n
-}
-
-// NarrowCrowding is how many times the prover's width the jobs that don't yield would need, with one more narrow job. It is zero if there are none.
-func (p *Prover) NarrowCrowding() float64 {
-	urgent := slices.DeleteFunc(slices.Clone(p.jobs), func(j *Job) bool { return j.Yields || j.Late })
-	if len(urgent) == 0 {
-		return 0
-	}
-	return (breadth(urgent) + 0.5) / p.width()
 }
 
 // width is how many tasks a prover runs side by side before they slow each other, since one task keeps only a few cores busy.
@@ -166,10 +175,10 @@ func (p *Prover) Crowding() float64 {
 	return max(1, demand) / p.width()
 }
 
-// running counts the jobs of some provers that are neither late nor repeats, and their memory.
-func running(provers ...*Prover) (jobs int, memory int64) {
+// running counts a lane's jobs on some provers that are neither late nor repeats, and their memory.
+func running(lane service.Lane, provers ...*Prover) (jobs int, memory int64) {
 	for _, p := range provers {
-		for _, j := range p.jobs {
+		for _, j := range p.lanes[lane] {
 			if !j.Late && !j.Repeat {
 				jobs, memory = jobs+1, memory+j.Memory
 			}
@@ -181,27 +190,32 @@ func running(provers ...*Prover) (jobs int, memory int64) {
 // AllottedSlots is how many tasks the prover is given at once.
 func (p *Prover) AllottedSlots() int { return p.slots }
 
-// HasSlot reports whether a prover and its host can take another task, if given so many extra slots.
-func (p *Prover) HasSlot(extra int) bool {
-	if own, _ := running(p); len(p.jobs) >= 2*p.slots+extra || own >= p.slots+extra {
+// HasSlot reports whether a prover and its host can take another task of a lane, if given so many extra slots. The lanes
+// don't take each other's slots. The in-line lane has twice as many, since a convoy's tasks all come at once and most are brief.
+func (p *Prover) HasSlot(lane service.Lane, extra int) bool {
+	if lane == service.InLine {
+		extra += p.slots
+	}
+	if own, _ := running(lane, p); len(p.lanes[lane]) >= 2*p.slots+extra || own >= p.slots+extra {
 		return false
 	}
 	if len(p.host.provers) == 1 {
 		return true
 	}
-	all, _ := running(p.host.provers...)
+	all, _ := running(lane, p.host.provers...)
 	return float64(all) < float64(p.slots)/p.Share+float64(extra)
 }
 
-// Idle reports whether a task would start on the prover at once, and not be slowed. Repeats would make way.
+// Idle reports whether an ordinary task would start on the prover at once, and not be slowed by others. Repeats would make way.
 func (p *Prover) Idle() bool {
-	own, _ := running(p)
-	return float64(own+1) <= p.width() && (p.HasSlot(0) || slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.Repeat }))
+	own, _ := running(service.Ordinary, p)
+	return float64(own+1) <= p.width() && (p.HasSlot(service.Ordinary, 0) || slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.Repeat }))
 }
 
-// FullOfLateJobs reports whether all of a prover's jobs are late or repeats, and so many that it has no slot left.
-func (p *Prover) FullOfLateJobs() bool {
-	return len(p.jobs) >= 2*p.slots && !slices.ContainsFunc(p.jobs, func(j *Job) bool { return !j.Late && !j.Repeat })
+// FullOfLateJobs reports whether all of a lane's jobs on a prover are late or repeats, and so many that the lane has no slot left.
+func (p *Prover) FullOfLateJobs(lane service.Lane) bool {
+	own, _ := running(lane, p)
+	return own == 0 && !p.HasSlot(lane, 0) && len(p.lanes[lane]) >= 2*p.slots
 }
 
 // SharedMemory is what a prover's tasks may use together. It keeps its buffers for a while
@@ -210,12 +224,26 @@ func (p *Prover) SharedMemory() int64 {
 	return min(p.Memory, p.HostMemory/int64(len(p.host.provers)+1)*2)
 }
 
-// HasMemory reports whether a task fits beside those that are running. One that fits the
-// prover, but is too large for any company, may run alone.
-func (p *Prover) HasMemory(need int64) bool {
-	own, ownMemory := running(p)
-	all, allMemory := running(p.host.provers...)
-	return need <= p.Memory && (own == 0 || ownMemory+need <= p.SharedMemory()) && (all == 0 || allMemory+need <= p.HostMemory)
+// HasMemory reports whether a task fits beside those that are running. One that fits the prover, but is too large
+// for any company, may run alone. In-line tasks have a part of their own, and beyond that they share the ordinary tasks' memory.
+func (p *Prover) HasMemory(lane service.Lane, need int64) bool {
+	if _, inLine := running(service.InLine, p); lane == service.InLine {
+		if need -= max(0, duty.InLineMemory(p.Memory)-inLine); need <= 0 {
+			return true
+		}
+	}
+	own, all := p.sharedInUse(), int64(0)
+	for _, other := range p.host.provers {
+		all += other.sharedInUse()
+	}
+	return need <= p.Memory && (own == 0 || own+need <= p.SharedMemory()) && (all == 0 || all+need <= p.HostMemory)
+}
+
+// sharedInUse is the memory of the running tasks, less what fits in the in-line lane's own part.
+func (p *Prover) sharedInUse() int64 {
+	_, ordinary := running(service.Ordinary, p)
+	_, inLine := running(service.InLine, p)
+	return ordinary + max(0, inLine-duty.InLineMemory(p.Memory))
 }
 
 // RoomForVersions is the memory in which a live prover can keep versions loaded.

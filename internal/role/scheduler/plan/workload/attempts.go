@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
@@ -58,16 +59,13 @@ func (w *Workload) Assign(t Assignment, prover *fleet.Prover) {
 			order.Holders = append(order.Holders, append(w.legHolders(b, chunk, slice), w.Holders(b, chunk)...))
 		}
 	}
-	a := &Attempt{
-		Order: &order, Assignment: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory, Repeat: t.Repeat(), Narrow: order.Narrow},
-		Started: w.clock.Now, Atypical: kept, load: w.load(t, prover),
-	}
+	job := &fleet.Job{ID: order.ID, Memory: t.Memory, Lane: b.Lane, Repeat: t.Repeat(), Yields: w.allYield(t.Tasks), Narrow: order.Narrow}
+	a := &Attempt{Order: &order, Assignment: t, Prover: prover, Job: job, Started: w.clock.Now, Atypical: kept, load: w.load(t, prover)}
 	for _, t := range t.Tasks {
 		t.begin(a)
 	}
 	w.Attempts[order.ID] = a
 	prover.Start(w.clock.Now, a.Job)
-	w.reviseYielding(prover)
 	order.MaxGap = w.maxGap(a)
 	w.out.Wake(prover.Name)
 }
@@ -145,7 +143,6 @@ func (w *Workload) Deliver(a *Attempt) {
 // release takes an attempt off its prover's orders.
 func (w *Workload) release(a *Attempt) {
 	if a.Job.Stop(w.clock.Now) {
-		w.resume(a)
 		w.out.Wake(a.Prover.Name)
 	}
 }
@@ -243,12 +240,16 @@ const gapSlack = 0.1
 // maxGap is how long an attempt may compute with no progress. The longest stretch between two of a proof's challenges is its
 // first commitment, which takes under half of its time. It is zero for work that is in no hurry.
 func (w *Workload) maxGap(a *Attempt) time.Duration {
-	if w.yields(a.Assignment, false) || a.Batch.Trial() {
+	if a.Job.Yields || a.Batch.Trial() {
 		return 0
 	}
-	sharing := max(1, float64(len(a.Prover.Jobs()))*a.Prover.Crowding())
+	sharing := max(1, float64(len(a.Prover.JobsIn(a.Job.Lane)))*a.Prover.Crowding())
 	return clock.Duration(a.Prover.Patience() * (gapSlack + w.Expected(a)*w.meter.Uncertainty(a.Batch.Version.Costs, a.Kind)*sharing/2))
 }
+
+// An in-line task has less slack than another, since its caller has no more. False alarms earn its prover patience, but a hostile
+// prover can earn that too. So no more than inLinePatience counts here, where the prover's own reports may have more.
+const inLineSlack, inLinePatience = 0.1, 3
 
 // LateAfter is the service after which an attempt is late. It doubles with each copy after the
 // first, in case it is the expectation that is at fault, up to RetryMark.
@@ -256,8 +257,8 @@ func (w *Workload) LateAfter(a *Attempt) float64 {
 	t := a.Task
 	expected := w.Expected(a) * w.meter.Uncertainty(t.Batch.Version.Costs, t.Kind)
 	first := capacity.LateFactor*expected + capacity.LateSlack
-	if t.Batch.Convoy != nil { // a hostile prover can earn patience, so this rule has less of it than the prover's own reports
-		first *= min(a.Prover.Patience(), 2)
+	if t.Batch.Lane == service.InLine {
+		first = (capacity.LateFactor*expected + inLineSlack) * min(a.Prover.Patience(), inLinePatience)
 	}
 	// Service runs slower than the clock on a prover that has several attempts, and RetryMark is by the clock.
 	retry := w.clock.Mark(RetryMark) / float64(min(max(len(a.Prover.Jobs()), 1), a.Prover.AllottedSlots()+1))

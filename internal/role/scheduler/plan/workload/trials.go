@@ -13,6 +13,9 @@ import (
 // A trial takes its turn by age, like any batch, so that a flood can't keep a version from being published. But its cost
 // is a guess until it is done, and it has no deadline. So it gives way to a request that it might make late.
 
+// TriesVersion reports whether a batch is a trial that measures its version, and not only new provers.
+func (b *Batch) TriesVersion() bool { return b.ofCosts }
+
 // Expect takes how many more seconds a request should need. If that puts it at risk, the trials that are ahead of it go
 // to the end of the line. Later requests are admitted behind them, by what has been measured of their costs meanwhile.
 func (w *Workload) Expect(accepted, due time.Time, seconds float64) {
