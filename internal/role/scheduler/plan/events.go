@@ -35,6 +35,9 @@ func (p *Planner) Tick(now time.Time) {
 		p.headroom.FindUrgent()
 		p.batcher.SetFrugal(p.headroom.BulkIsShort())
 	}
+	if p.cancelled {
+		p.expire()
+	}
 	p.countTime()
 	p.work.FindStuck()
 	p.work.Hurry()

@@ -63,6 +63,7 @@ func (p *Planner) countTime() {
 }
 
 func (p *Planner) expire() {
+	p.cancelled = false
 	for _, b := range p.work.Batches {
 		if b.Stuck() {
 			p.requests.ExpireBy(b.Members, p.served+p.lifespan())

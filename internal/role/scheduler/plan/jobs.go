@@ -37,7 +37,7 @@ func (p *Planner) ReleaseJob(key queue.Key) { p.requests.Release(key) }
 func (p *Planner) SetJob(now time.Time, job queue.Job) {
 	p.clock.Advance(now)
 	p.catalog.Version(job.Model)
-	job.Expires = p.expiry(job.Class, job.Expires)
+	job.Expires, p.cancelled = p.expiry(job.Class, job.Expires), p.cancelled || job.Cancelled
 	if isNew := p.requests.SetJob(job); isNew {
 		p.demand.AcceptedJob(job)
 	}

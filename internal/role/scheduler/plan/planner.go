@@ -88,6 +88,8 @@ type Planner struct {
 	served, held      time.Duration
 	counted           time.Time
 	noQuorum, holding bool
+	// cancelled says that lines of a cancelled job may be waiting. They must be failed before any batch closes.
+	cancelled bool
 	// burst is what SetBurst last said, and dispatchOwed says that an event has since left its dispatching for later.
 	burst, dispatchOwed bool
 }
