@@ -20,19 +20,19 @@ func (m *Meter) Convoys(tick float64) *convoy.Cluster {
 		cost := m.stacking(size) + m.Sealing(size) + m.Finishing(size, 0)
 		stacks = append(stacks, convoy.Stack{Units: size.Units, Time: m.StackTime(size), Cost: cost})
 	}
-	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + fetchTime*m.Storing(0), Tick: tick}
+	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + fetchTime*m.inLineStoring(), Tick: tick}
 }
 
-// StackTime is the seconds from a stack's leaving until its results are stored, if nothing is in its way.
+// StackTime is the seconds from an in-line stack's leaving until its results are stored, if nothing is in its way.
 func (m *Meter) StackTime(size shape.StackSize) float64 {
-	return m.stacking(size) + m.record.Relay + m.Sealing(size) + m.Storing(0)
+	return m.stacking(size) + m.record.Relay + m.inLineSealing(size) + m.inLineStoring()
 }
 
 // StackSteps divides the time that a stack of so many units has lately taken into its proving and the rest.
 func (m *Meter) StackSteps(units int) (proving, finishing float64) {
 	size := m.sizes.For(units)
 	whole, _ := m.convoyTimes.Of(m.StackTime(size))
-	finishing = min(whole, m.Sealing(size)+m.Storing(0))
+	finishing = min(whole, m.inLineSealing(size)+m.inLineStoring())
 	return whole - finishing, finishing
 }
 

@@ -4,7 +4,7 @@
 // Everything is counted in work. A task's work is its predicted load, corrected by what is measured of
 // its version, and a prover's speed is the work that it does in a second. The package promises to take
 // only the scheduler's own clock as evidence of either. It does no I/O, reads no clock, and imports
-// only shape, convoy and timetable.
+// only service, shape, convoy and timetable.
 package capacity
 
 import (

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/convoy"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/timetable"
@@ -38,6 +39,9 @@ type stacks struct {
 	overlap int
 	// busy is the predicted core-seconds of the batches that have lately closed in a second. notBulk leaves out the bulk ones.
 	busy, notBulk float64
+	// inLine has the in-line lane's own Sealing and Storing, as in a Record, or zero until they are measured. The sealers and the stores
+	// keep a part for that lane, so a slow bulk segment says nothing of when a convoy must close.
+	inLine struct{ sealing, storing float64 }
 	// convoyTimes is how the stacks of convoys have kept to StackTime.
 	convoyTimes convoy.Spread
 }
@@ -132,15 +136,27 @@ func (m *Meter) StoreEvery(rows int) float64 {
 }
 
 // Stored learns how long a stack took, and for how long it held up the next. The first is too long if the stack had to queue, and
-// the second is a whole stack's time if none overlapped. One outage of the stores must not seem to be their speed.
-func (m *Meter) Stored(rows int, took, heldUp float64) {
+// the second is a whole stack's time if none overlapped.
+func (m *Meter) Stored(lane service.Lane, rows int, took, heldUp float64) {
+	if lane == service.InLine {
+		m.inLine.storing = follow(m.inLineStoring(), took)
+	}
 	if rows >= manyRows {
 		each := min(took-m.record.Storing, heldUp-m.record.Storing/float64(m.overlap)) / float64(rows)
 		m.record.StoringRow = m.perRow() + (min(max(leastPerRow, each), mostPerRow)-m.perRow())/8
 	}
 	forRows := m.perRow() * float64(rows)
 	seconds := min(took-forRows, (heldUp-forRows)*float64(m.overlap))
-	m.record.Storing += (min(max(0, seconds), 2*m.record.Storing+1) - m.record.Storing) / 4
+	m.record.Storing = follow(m.record.Storing, max(0, seconds))
+}
+
+// follow moves a step's usual time towards its latest. One stall or outage must not seem to be the step's speed.
+func follow(usual, seconds float64) float64 { return usual + (min(seconds, 2*usual+1)-usual)/4 }
+
+func (m *Meter) inLineStoring() float64 { return cmp.Or(m.inLine.storing, m.record.Storing) }
+
+func (m *Meter) inLineSealing(size shape.StackSize) float64 {
+	return cmp.Or(m.inLine.sealing, m.record.Sealing) * size.Seal.CoreSeconds
 }
 
 // SetSealers says how many seals can be made at once.
@@ -157,13 +173,15 @@ func (m *Meter) Sealing(size shape.StackSize) float64 {
 // SealEvery is the seconds for which a seal holds up the next. With no sealer it is that of one, which may soon be back.
 func (m *Meter) SealEvery(size shape.StackSize) float64 { return m.Sealing(size) / max(m.sealers, 1) }
 
-// Sealed learns how long a seal took. One stall must not seem to be the sealers' speed.
-func (m *Meter) Sealed(size shape.StackSize, seconds float64) {
-	usual := m.Sealing(size)
-	if usual == 0 {
-		usual = min(seconds, 2)
+// Sealed learns how long a seal took.
+func (m *Meter) Sealed(lane service.Lane, size shape.StackSize, seconds float64) {
+	learn := func(usual float64) float64 {
+		return follow(cmp.Or(usual, min(seconds, 2)), seconds) / size.Seal.CoreSeconds
 	}
-	m.record.Sealing = (usual + (min(seconds, 2*usual+1)-usual)/4) / size.Seal.CoreSeconds
+	if lane == service.InLine {
+		m.inLine.sealing = learn(m.inLineSealing(size))
+	}
+	m.record.Sealing = learn(m.Sealing(size))
 }
 
 // Finishing is the seconds for which a stack holds up the next, at the sealers or at the stores.

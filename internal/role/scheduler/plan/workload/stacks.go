@@ -115,7 +115,7 @@ func (w *Workload) Finish(by *fleet.Prover, members []command.Member, proof []by
 // Sealed says that a stack has its seal, which took so many seconds.
 func (w *Workload) Sealed(of *command.Stack, seconds float64) {
 	s := w.stopSealing(of)
-	w.meter.Sealed(s.size, seconds)
+	w.meter.Sealed(s.Lane, s.size, seconds)
 	if len(w.Storing) == 0 {
 		w.storingSince = w.clock.Now
 	}
@@ -151,7 +151,7 @@ func (w *Workload) stopSealing(of *command.Stack) *Stack {
 func (w *Workload) Stored(of *command.Stack) {
 	s := findStack(w.Storing, of)
 	w.meter.ConvoyStored(w.clock.Since(s.ready).Seconds(), s.forecast)
-	w.meter.Stored(s.rows, w.clock.Since(s.sealed).Seconds(), w.clock.Since(w.storingSince).Seconds())
+	w.meter.Stored(s.Lane, s.rows, w.clock.Since(s.sealed).Seconds(), w.clock.Since(w.storingSince).Seconds())
 	w.stopStoring(s)
 }
 
