@@ -85,7 +85,7 @@ func (c *Batcher) closeConvoy(plan convoy.Convoy, open []pending) {
 	}
 	finishing := c.meter.Finishing(c.meter.StackSizes().For(plan.Stack.Units), 0)
 	c.inLinePacer.charge(c.clock.Now, c.clock.Target, overhead{stores: finishing}, capacity.MaxFixedShare)
-	c.dispatcher.Dispatch()
+	c.dispatcher.DispatchInLine()
 }
 
 // snug returns the least class of a planned class's cut that holds a batch. A convoy may close before the batch has grown as planned.
