@@ -244,7 +244,7 @@ func (s *sim) compute() {
 			switch each := p.host.speed * j.cores / max(1, p.host.asked/p.host.cores) * step.Seconds(); {
 			case j.left > 0:
 				s.coreSeconds += min(each, j.left)
-				if j.state.Batch.InLine {
+				if j.Batch.Lane == service.InLine {
 					p.spent.inLine += min(each, j.left)
 				} else {
 					p.spent.other += min(each, j.left)

@@ -98,7 +98,7 @@ func (c *Batcher) measure() line {
 			if b := closed[0]; b.Trial() {
 				c.add(b.Version, b.Due, false, b.Left, 0, math.Inf(1))
 			} else {
-				done := b.Tail + c.add(b.Version, b.Due, b.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
+				done := b.Tail + c.add(b.Version, b.Due, b.Lane == service.InLine, b.Left, 0, c.timeLeft(b.Oldest, b.Tail))
 				c.behind = c.behind || b.Service != service.Live && done > b.Due.Sub(c.clock.Now).Seconds()
 			}
 		}

@@ -32,8 +32,6 @@ type Batch struct {
 	// Due is when its most urgent request should have its result, and so its place in line. Service is that request's class.
 	Due     time.Time
 	Service service.Class
-	// InLine says that the batch's requests are of the in-line lane.
-	InLine bool
 	// Convoy is nil unless the batch closed with one.
 	Convoy *Convoy
 	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
@@ -124,7 +122,7 @@ func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast, members *queue
 	}
 	// The next scheduler does not go on with in-line batches. Each version has two or three, which are small, so it would pay for
 	// several stacks and seals just when it has a backlog. Their requests cost less, and end sooner, in the backlog's own batches.
-	w.out.Emit(command.Open{Batch: b.Batch, Record: !b.InLine})
+	w.out.Emit(command.Open{Batch: b.Batch, Record: b.Lane == service.Ordinary})
 	return b
 }
 
@@ -191,7 +189,7 @@ func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group,
 	}
 	b.Due, b.Service = w.catalog.EndOfLine(), service.Standard
 	if members != nil {
-		b.Due, b.Service, b.InLine = members.Due, members.Class, members.Tier == queue.InLine
+		b.Due, b.Service = members.Due, members.Class
 	}
 	b.Ledger = dispute.NewLedger(c.Cut, len(b.Chunks))
 	for i, chunk := range b.Chunks {

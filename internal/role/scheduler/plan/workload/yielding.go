@@ -1,11 +1,15 @@
 package workload
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
+)
 
 // Yields reports whether a batch has time, so that its tasks pause while a live task needs the cores. A flood's batches have time, and
 // so do those of a version that gives way, until they are due within the target. A trial never yields, or a stream of live tasks could keep it from ending.
 func (w *Workload) Yields(b *Batch) bool {
-	return !b.Trial() && !b.InLine && b.Due.Sub(w.clock.Now) > w.clock.Target
+	return !b.Trial() && b.Lane == service.Ordinary && b.Due.Sub(w.clock.Now) > w.clock.Target
 }
 
 func (w *Workload) allYield(tasks []*Task) bool {
