@@ -18,22 +18,26 @@ func newDay(t *testing.T, declared int) (*autoscaled, *inLineSim) {
 }
 
 // day offers the in-line calls, and beside them the 60M model's live and standard requests.
-func (a *autoscaled) day(s *inLineSim, d time.Duration) {
+func (a *autoscaled) day(s *inLineSim, d time.Duration) { a.partOfADay(s, d, 1) }
+
+func (a *autoscaled) partOfADay(s *inLineSim, d time.Duration, part float64) {
 	a.play(d, func(float64) {
 		s.serve(time.Second, func() {
-			for range s.arrivals(40) {
+			for range s.arrivals(40 * part) {
 				s.submitAs(s.otherTenants(), s.large, service.Live, 2*time.Second)
 			}
-			for range s.arrivals(200) {
+			for range s.arrivals(200 * part) {
 				s.submitAs(s.otherTenants(), s.large, service.Standard, deadline)
 			}
 		})
 	})
 }
 
-// settle returns the in-line calls' waits once the fleet has settled.
+// settle returns the in-line calls' waits once the fleet has settled. The load comes in two steps, since the figure
+// takes a jump from nothing to go on, and then holds the provers that it has asked for.
 func (a *autoscaled) settle(s *inLineSim) waits {
-	a.day(s, time.Minute)
+	a.partOfADay(s, 30*time.Second, 0.6)
+	a.day(s, 30*time.Second)
 	a.reset()
 	a.day(s, 30*time.Second)
 	defer a.reset()
@@ -57,7 +61,7 @@ func TestADayInLineAsksForFewProversAndOutlastsAZone(t *testing.T) {
 
 func TestAReclaimDoesNotMoveTheWait(t *testing.T) {
 	t.Parallel()
-	rise := func(stay time.Duration) float64 {
+	play := func(stay time.Duration) (rise, standard float64) {
 		a, s := newDay(t, 400)
 		a.stay = stay
 		before := a.settle(s)
@@ -68,10 +72,12 @@ func TestAReclaimDoesNotMoveTheWait(t *testing.T) {
 		if t.Log(stay, before.p99, s.inLine().p99, a); sum(a.refused) > 0 {
 			t.Errorf("requests were refused: %v", a)
 		}
-		return s.inLine().p99 - before.p99
+		return s.inLine().p99 - before.p99, a.waitsOf(service.Standard).p99
 	}
-	if staying, leaving := rise(7*time.Second), rise(0); staying > 0.05 || leaving <= staying {
-		t.Errorf("p99 rises by %.2f s if the provers stay, and by %.2f s if they leave at once", staying, leaving)
+	// In-line calls pass the other work, so only that shows what the provers' staying is worth.
+	rise, staying := play(7 * time.Second)
+	if _, leaving := play(0); rise > 0.05 || leaving <= staying {
+		t.Errorf("the in-line p99 rises by %.2f s. The standard p99 is %.1f s if the provers stay, and %.1f s if they leave at once", rise, staying, leaving)
 	}
 }
 
