@@ -60,35 +60,37 @@ func TestASmallModelsTrialDoesNotWaitForBulkWork(t *testing.T) {
 // The stacks of both lanes are found late at one moment.
 func TestNoStackMixesTheLanes(t *testing.T) {
 	t.Parallel()
-	s := newQuickSim(t, 1)
-	stacksIn := func(lane service.Lane) (stacks []*workload.Attempt) {
-		for _, a := range s.planner.work.Attempts {
-			if a.Kind == shape.Stack && a.Batch.Lane == lane && a.Delivered.IsZero() {
-				stacks = append(stacks, a)
+	everySeed(t, func(t *testing.T, seed uint64) {
+		s := newQuickSim(t, seed)
+		stacksIn := func(lane service.Lane) (stacks []*workload.Attempt) {
+			for _, a := range s.planner.work.Attempts {
+				if a.Kind == shape.Stack && a.Batch.Lane == lane && a.Delivered.IsZero() {
+					stacks = append(stacks, a)
+				}
 			}
+			return stacks
 		}
-		return stacks
-	}
-	together := 0
-	s.serve(20*time.Second, func() {
-		for range s.arrivals(100) {
-			s.submitAs(s.otherTenants(), s.models[0], service.Live, prompt.Target)
-		}
-		inLine, ordinary := stacksIn(service.InLine), stacksIn(service.Ordinary)
-		for _, a := range slices.Concat(inLine, ordinary) {
-			if slices.ContainsFunc(a.Order.Members, func(m command.Member) bool { return m.Batch.Lane != a.Batch.Lane }) {
-				t.Fatal("a stack has batches of both lanes")
+		together := 0
+		s.serve(20*time.Second, func() {
+			for range s.arrivals(100) {
+				s.submitAs(s.otherTenants(), s.models[0], service.Live, prompt.Target)
 			}
-		}
-		if len(inLine) == 1 && len(ordinary) == 1 && ordinary[0].Copies == 0 {
-			inLine[0].Job.SetLate()
-			ordinary[0].Job.SetLate()
-			together++
+			inLine, ordinary := stacksIn(service.InLine), stacksIn(service.Ordinary)
+			for _, a := range slices.Concat(inLine, ordinary) {
+				if slices.ContainsFunc(a.Order.Members, func(m command.Member) bool { return m.Batch.Lane != a.Batch.Lane }) {
+					t.Fatal("a stack has batches of both lanes")
+				}
+			}
+			if len(inLine) == 1 && len(ordinary) == 1 && ordinary[0].Copies == 0 {
+				inLine[0].Job.SetLate()
+				ordinary[0].Job.SetLate()
+				together++
+			}
+		})
+		if together == 0 {
+			t.Error("the lanes never had stacks at once")
 		}
 	})
-	if together == 0 {
-		t.Error("the lanes never had stacks at once")
-	}
 }
 
 // Other events are waiting their turn all the time.

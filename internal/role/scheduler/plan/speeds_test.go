@@ -8,39 +8,43 @@ import (
 // If each prover were judged against the fastest, all the others would count as slow beside one that is over twice as fast.
 func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
 	t.Parallel()
-	p99 := func(speed float64) float64 {
-		provers := separate(24, 4)
-		provers[0].host.speed = speed
-		s := newCluster(t, 1, prompt, provers)
-		s.mustPublish(sixtyMillion(0))
-		s.run(3000, 20*time.Second)
-		s.reset()
-		s.run(3000, 30*time.Second)
-		return s.quantile(0.99)
-	}
-	if beside, equal := p99(3), p99(1); beside > 1.25*equal {
-		t.Errorf("the p99 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
-	}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p99 := func(speed float64) float64 {
+			provers := separate(24, 4)
+			provers[0].host.speed = speed
+			s := newCluster(t, seed, prompt, provers)
+			s.mustPublish(sixtyMillion(0))
+			s.run(3000, 20*time.Second)
+			s.reset()
+			s.run(3000, 30*time.Second)
+			return s.quantile(0.99)
+		}
+		if beside, equal := p99(3), p99(1); beside > 1.25*equal {
+			t.Errorf("the p99 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
+		}
+	})
 }
 
 // A prover's first tasks are twenty times too slow, as if its keys and memory were cold.
 func TestAProverThatWasSlowSoonGetsItsShareAgain(t *testing.T) {
 	t.Parallel()
-	provers := separate(24, 4)
-	s := newCluster(t, 1, prompt, provers)
-	cold := provers[3]
-	cold.host.speed = 0.05
-	s.mustPublish(sixtyMillion(0))
-	s.run(3000, 8*time.Second)
-	if speed := s.planner.meter.Sustained(cold.name); speed > s.planner.meter.Sustained(provers[0].name)/2 {
-		t.Fatal("the prover never seemed slow")
-	}
-	cold.host.speed = 1
-	s.run(3000, 15*time.Second)
-	s.reset()
-	cold.spent.other = 0
-	s.run(3000, 10*time.Second)
-	if share := cold.spent.other / s.coreSeconds * float64(len(provers)); share < 0.5 {
-		t.Errorf("15 s later it does %.2f of its share", share)
-	}
+	everySeed(t, func(t *testing.T, seed uint64) {
+		provers := separate(24, 4)
+		s := newCluster(t, seed, prompt, provers)
+		cold := provers[3]
+		cold.host.speed = 0.05
+		s.mustPublish(sixtyMillion(0))
+		s.run(3000, 8*time.Second)
+		if speed := s.planner.meter.Sustained(cold.name); speed > s.planner.meter.Sustained(provers[0].name)/2 {
+			t.Fatal("the prover never seemed slow")
+		}
+		cold.host.speed = 1
+		s.run(3000, 15*time.Second)
+		s.reset()
+		cold.spent.other = 0
+		s.run(3000, 10*time.Second)
+		if share := cold.spent.other / s.coreSeconds * float64(len(provers)); share < 0.5 {
+			t.Errorf("15 s later it does %.2f of its share", share)
+		}
+	})
 }

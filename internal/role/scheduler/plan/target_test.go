@@ -32,7 +32,7 @@ func TestTheTargetIsMetInBatchesAsLargeAsItAllows(t *testing.T) {
 func TestTheFirstBurstIsOnTimeThoughTheProversHaveNeverDeliveredSoMuch(t *testing.T) {
 	t.Parallel()
 	var p99s []float64
-	for seed := range uint64(7) {
+	for seed := range uint64(31) { // a third of the runs miss it, so the median of a few is chance
 		provers := with(faults{stall: 0.005, reports: true}, separate(8, 4))
 		for _, p := range provers {
 			p.taskCores, p.memory, p.host.speed, p.host.paging = 4, 12<<30, 0.42, 0.5
