@@ -269,7 +269,7 @@ func (c *Batcher) Closing(v *catalog.Version) bool { return c.clock.Since(c.noti
 // that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
 func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
 	idle := func(prover *fleet.Prover) bool {
-		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*capacity.VerySlow >= v.Fastest
+		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*capacity.VerySlow >= v.FastSpeed
 		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(service.Ordinary, f.Memory)
 	}
 	return len(c.work.UnderWay()) == len(c.work.Batches) && slices.ContainsFunc(v.Eligible, idle)

@@ -281,8 +281,11 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	if work <= 0 || t.Service <= 0 || m.isAllMessages(t, work) {
 		return
 	}
+	isRetry := m.isDueForRetry(m.record.Provers[t.Prover]) && !m.isBrief(work)
 	s := m.age(t, work)
-	s.overtaken = false
+	if s.overtaken = false; isRetry { // so that one task can show that the prover is slow no longer
+		s.Factor = Factor{m.fast, unknownProver}
+	}
 	fixed := rates[t.Kind].Fixed * t.Load.Fixed / work
 	powers := []power{
 		{&costs.Version, 1, versionDrift},
@@ -352,9 +355,6 @@ func (m *Meter) age(t Timing, work float64) Speed {
 	}
 	s.Session = t.Session
 	if !m.isBrief(work) {
-		if m.isDueForRetry(s) { // so that one task can show that the prover is slow no longer
-			s.Variance = unknownProver
-		}
 		grow(&s.Factor, &s.timed)
 	}
 	grow(&m.record.Fleet, &m.timed)

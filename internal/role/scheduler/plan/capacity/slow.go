@@ -13,7 +13,7 @@ import (
 const (
 	// SlowBias is how many times slower than the FastSpeed a prover must be to get no task that a batch would wait for.
 	SlowBias = 2
-	// VerySlow is how many times slower it must be for no batch to be closed for its sake, and to get no first copy.
+	// VerySlow is how many times slower it must be for no batch to be closed for its sake.
 	VerySlow = 8
 )
 

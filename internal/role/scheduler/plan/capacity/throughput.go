@@ -112,7 +112,7 @@ type Pool struct {
 	// Spare is the fraction of that which would be left without the zone that adds most. If there is one zone
 	// or none, it is without the prover that does, or 1 if there is no other.
 	Spare float64
-	// speeds are the provers' when alone, in descending order, and total their sum when all are busy.
+	// speeds are the provers' when alone, up to their FastSpeed and in descending order, and total their sum when all are busy.
 	speeds []float64
 	total  float64
 	// slowdown is how many times longer a task takes on whichever prover is free than on the fastest.
@@ -162,18 +162,22 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 		pool.Capacity = pool.total
 	}
 	pool.wide = 2*wide > len(provers)
-	slices.Sort(pool.speeds)
+	// A batch can't count on the few fastest provers, since they take turns with the others.
+	fast := FastSpeed(pool.speeds)
+	for i, speed := range pool.speeds {
+		pool.speeds[i] = min(speed, fast)
+	}
 	slices.Reverse(pool.speeds)
 	pool.slowdown = pool.speeds[0] / meanOfFast(pool.speeds)
 	pool.Capacity *= m.delivered()
 	return pool
 }
 
+// meanOfFast takes speeds in descending order.
 func meanOfFast(speeds []float64) float64 {
 	var sum, n float64
-	fast := FastSpeed(slices.Clone(speeds))
 	for _, speed := range speeds {
-		if speed*SlowBias >= fast {
+		if speed*SlowBias >= speeds[0] {
 			sum, n = sum+speed, n+1
 		}
 	}

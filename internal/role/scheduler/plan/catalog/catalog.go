@@ -49,12 +49,12 @@ type Version struct {
 	Team *Team
 	// Quiet says that its live requests wait for longer than the target, so that the busier versions' need not.
 	Quiet bool
-	// Fastest is the capacity.FastSpeed of their speeds, and Fast the sum of those that are not much lower.
-	Fastest, Fast float64
-	Rates         capacity.Rates
-	Forecasts     []capacity.Forecast // of each class that they have the memory for
-	Menu          *capacity.Menu      // nil if there is none
-	Refusal       string              // why no prover can take it, if clients ask or wait for it and none can
+	// FastSpeed is the capacity.FastSpeed of their speeds, and Fast the sum of those that are not much lower.
+	FastSpeed, Fast float64
+	Rates           capacity.Rates
+	Forecasts       []capacity.Forecast // of each class that they have the memory for
+	Menu            *capacity.Menu      // nil if there is none
+	Refusal         string              // why no prover can take it, if clients ask or wait for it and none can
 	// BulkPrice is the seconds that a bulk line took when it last had a menu, or 0.
 	BulkPrice float64
 	// Displaced says that provers could take it, but their memory is full of others.

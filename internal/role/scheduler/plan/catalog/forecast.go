@@ -126,9 +126,9 @@ func (c *Catalog) rankSpeeds(v *Version) {
 	for i, prover := range v.Eligible {
 		speeds[i] = c.meter.Speed(prover.Name)
 	}
-	v.Fastest, v.Fast = capacity.FastSpeed(speeds), 0
+	v.FastSpeed, v.Fast = capacity.FastSpeed(speeds), 0
 	for _, prover := range v.Eligible {
-		if speed := c.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.Fastest {
+		if speed := c.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.FastSpeed {
 			v.Fast += speed / prover.Crowding()
 		}
 	}

@@ -302,7 +302,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	if len(t.Attempts) == 1 && t.Copies == 0 && t.Attempts[0].Job.Service(r.clock.Now) < 2*r.work.LateAfter(t.Attempts[0]) {
 		own := t.Attempts[0].Prover
 		rival := cmp.Or(fastest, r.fastest(func(c candidate) bool { return c.Prover != own }))
-		if speed := r.meter.Measured(own.Name); rival > 0 && speed > capacity.VerySlow*rival && r.isEligible(own) {
+		if speed := r.meter.Measured(own.Name); rival > 0 && speed > 2*capacity.SlowBias*rival && r.isEligible(own) {
 			fastest, suits = speed, func(c candidate) bool { return c.Prover == own }
 		}
 	}
@@ -326,7 +326,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		if slices.Contains(preferred, c.Prover) {
 			wait /= localityBias
 		}
-		if t.Kind == shape.Stack && r.lane == service.Ordinary && (c.Prover == r.lastStack || c.speed*capacity.SlowBias < min(fastest, t.Batch.Version.Fastest)) {
+		if t.Kind == shape.Stack && r.lane == service.Ordinary && (c.Prover == r.lastStack || c.speed*capacity.SlowBias < min(fastest, t.Batch.Version.FastSpeed)) {
 			wait *= turnBias
 		}
 		wait = r.byDistance(t.Task, c.Prover, wait)

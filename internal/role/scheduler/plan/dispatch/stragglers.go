@@ -54,7 +54,7 @@ func (d *Dispatcher) straggles(a *workload.Attempt) bool {
 	speed := d.meter.Speed(a.Prover.Name)
 	// A copy is left to finish, or copies would go on displacing each other.
 	isCopied := t.Copies > 0
-	isFast := speed*capacity.SlowBias >= t.Batch.Version.Fastest
+	isFast := speed*capacity.SlowBias >= t.Batch.Version.FastSpeed
 	if left <= 0 || isCopied || isFast {
 		return left <= 0
 	}
@@ -82,7 +82,7 @@ func (d *Dispatcher) wouldDelayBatch(t *workload.Task, work, speed, fastest, sec
 	if d.hasTime(t.Batch) {
 		meanwhile += min(t.Batch.Due.Sub(d.clock.Now).Seconds()/4, d.clock.Mark(spareMark))
 	}
-	isSlow := speed*capacity.SlowBias < min(fastest, t.Batch.Version.Fastest)
+	isSlow := speed*capacity.SlowBias < min(fastest, t.Batch.Version.FastSpeed)
 	return isSlow && seconds > meanwhile+capacity.SlowBias*capacity.LateFactor*work/fastest
 }
 

@@ -21,7 +21,7 @@ const keepMark = 0.5
 // zero if the keeper would need over half of that time. The other provers can still finish the batch when it is due.
 func (w *Workload) keepUntil(v *catalog.Version, f *capacity.Forecast, due time.Time) time.Time {
 	seconds := min(w.clock.Mark(keepMark), (due.Sub(w.clock.Now)-w.clock.Target).Seconds()-f.Latency())
-	if 2*f.Work/v.Fastest > seconds || !v.Shape.WorthKeeping(f.Class) {
+	if 2*f.Work/v.FastSpeed > seconds || !v.Shape.WorthKeeping(f.Class) {
 		return time.Time{}
 	}
 	return w.clock.Now.Add(clock.Duration(seconds))
@@ -32,7 +32,7 @@ func (w *Workload) Keeper(t *Task) *fleet.Prover {
 	if !w.clock.Now.Before(t.Batch.keepUntil) || t.Assigned() || t.Batch.Ledger.Disputed() {
 		return nil
 	}
-	if prover := w.holderOfWitness(t); prover != nil && !prover.Doubtful() && w.meter.Speed(prover.Name)*capacity.SlowBias >= t.Batch.Version.Fastest {
+	if prover := w.holderOfWitness(t); prover != nil && !prover.Doubtful() && w.meter.Speed(prover.Name)*capacity.SlowBias >= t.Batch.Version.FastSpeed {
 		return prover
 	}
 	return nil

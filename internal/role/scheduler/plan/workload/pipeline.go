@@ -30,7 +30,7 @@ func (w *Workload) planPipeline(b *Batch, f *capacity.Forecast) {
 	sideBySide := func(tasks int) float64 { return float64(max(1, min(tasks, len(v.Eligible)))) }
 	// Without a pipeline, the chunks are run side by side, and then the slices make their witnesses side by side.
 	spared := run/sideBySide(len(b.Chunks)) + shape.WitnessFactor*run/sideBySide(b.Slices) + message
-	delay := (shape.WitnessFactor*run + float64(b.Slices)*message - spared) / v.Fastest
+	delay := (shape.WitnessFactor*run + float64(b.Slices)*message - spared) / v.FastSpeed
 	isMostlyMessages := run < float64(b.Slices)*message
 	isWorthIt := !isMostlyMessages && delay/b.Due.Sub(b.Oldest).Seconds() <= run/f.Work
 	hasTime := b.Before <= f.Makespan/2 && b.Before+f.Latency()+delay <= b.Due.Sub(w.clock.Now).Seconds()
