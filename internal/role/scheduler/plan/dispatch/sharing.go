@@ -50,19 +50,12 @@ func (r *round) outranksSome(b *workload.Batch) bool { return r.urgency(b) > r.l
 // share for as long as it lasts, and one that is overdue may well take as long again. But ordinary tasks of one urgency are
 // spread evenly, whatever is left of them: slices that gathered on the provers which are nearly done would end later.
 func (r *round) finish(t *workload.Task, c candidate, alone float64) float64 {
-	goesByTimeLeft := r.lane == service.InLine || t.Kind == shape.Stack || r.outranksSome(t.Batch)
-	// A live slice that could have a prover to itself must tell another batch's slice from a short task.
-	goesByLength := t.Kind == shape.Slice && r.urgency(t.Batch) == live && t.Batch.Slices < len(r.eligible)
-	if !goesByTimeLeft && !goesByLength {
+	if goesByTimeLeft := r.lane == service.InLine || t.Kind == shape.Stack || r.outranksSome(t.Batch); !goesByTimeLeft {
 		return float64(len(c.Jobs())+1) * alone
 	}
 	seconds := alone
 	for _, job := range c.Jobs() {
 		expected, served := r.work.Expected(r.work.Attempts[job.ID]), job.Service(r.clock.Now)
-		if !goesByTimeLeft {
-			seconds += min(alone, max(expected, served))
-			continue
-		}
 		delay := min(alone, max(expected-served, served-expected, expected/8))
 		if r.outranks(t.Batch, job) {
 			delay /= 4 // until it has made way
