@@ -17,4 +17,6 @@ With 0.1 to 0.4, the smallest batch takes up to a third of the deadline, and the
 
 **What failed.** Timing a prover again after 15 s, if it had been timed only a few times, left 9 such clusters in place of 12. It was undone.
 
+**What helped.** With [DES8](fixed/DES8-provers-are-judged-against-the-fastest.md)'s first cures, 13 of 100 seeds of the test showed it, where 32 had.
+
 **Test.** `TestAStarvedClusterSoonTakesItsLoadAgainAfterASlowStart` is marked as expected to fail. We can't be sure that the real run had this cause.
