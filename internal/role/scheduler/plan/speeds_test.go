@@ -48,3 +48,20 @@ func TestAProverThatWasSlowSoonGetsItsShareAgain(t *testing.T) {
 		}
 	})
 }
+
+// The provers seem very slow when they die, since their last tasks all lose to copies.
+func TestProversThatComeBackAreTriedAgainByInLineWork(t *testing.T) {
+	t.Parallel()
+	everySeed(t, func(t *testing.T, seed uint64) {
+		s := newInLineSim(t, seed, time.Second)
+		s.kill(s.provers[1:]...)
+		s.serve(10*time.Second, func() {})
+		s.join(s.provers[1:]...)
+		s.serve(20*time.Second, func() {})
+		for _, p := range s.provers {
+			if p.spent.inLine == 0 {
+				t.Error(p.name, "has had no task")
+			}
+		}
+	})
+}

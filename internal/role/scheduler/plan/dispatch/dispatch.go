@@ -308,14 +308,12 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	}
 	// If nobody suits, all take turns. Otherwise the same liar could always look best.
 	anySuits := fastest > 0
-	// A slow prover that is due for a retry may still be slow. Neither a copy nor an in-line task has the time to find out.
-	triesSlowProvers := r.lane == service.Ordinary && !t.Assigned()
 	var bestWait float64
 	for _, c := range r.free {
 		if t.Memory > c.Memory || !c.HasSlot(r.lane, max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
 			continue
 		}
-		if triesSlowProvers {
+		if !t.Assigned() { // A slow prover that is due for a retry may still be slow, and a copy has no time to find out.
 			c.speed = r.meter.Speed(c.Name)
 		}
 		work := r.work.Work(t, c.Prover)
