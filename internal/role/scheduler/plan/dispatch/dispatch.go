@@ -334,7 +334,6 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 		case t.NextIsRepeat() && !r.hasRoomForRepeat(t.Task, c.Prover):
 		case !suits(c) && (anySuits || t.Answer() != nil):
 		case extra == 0 && r.wouldDelayOthers(t.Task, c.Prover):
-		case c.Distance > 0 && r.waitsForHome(t, c.Prover, wait, suits):
 		case r.wouldDelayBatch(t.Task, work, c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
 		case !c.HasMemory(r.lane, t.Memory):
 			if shortOfMemory == nil {

@@ -286,11 +286,3 @@ func (w *Workload) InFlight(of *command.Batch) *Batch {
 	}
 	return nil
 }
-
-// Moved is when the batch closed, or a task of it was last done. Its tasks that are ready have been so since then at the latest.
-func (b *Batch) Moved() time.Time {
-	if b.Advanced.After(b.closed) {
-		return b.Advanced
-	}
-	return b.closed
-}
