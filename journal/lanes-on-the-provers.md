@@ -61,7 +61,7 @@ With placement and these together, the simulated provers are 88% busy at 2.7 tim
 
 ## Deleted rules
 
-`pairDelay`, `mostExtraSlots`, `isLargeMember`, `isOfLargeMember`, `keepsStacksHome`, the bulk exemption and the yielding for in-line tasks went with the lanes. `waitsForHome` made live work slower once they had: 4.0 s at the median against 3.5.
+`pairDelay`, `mostExtraSlots`, `isLargeMember`, `isOfLargeMember`, `keepsStacksHome`, the bulk exemption and the yielding for in-line tasks went with the lanes. Without `waitsForHome`, a tenth of the in-line work went abroad from two near provers whose slots were full. With four times the slots, and not twice, 3% does, and other live work waits 3.75 s at the median where it waited 4.0.
 `goesByLength` seemed to be needed over 32 seeds, with a median p99 of 4.72 s against 5.05. Over 128 it was 4.83 with and without.
 
 ## The simulator's tests

@@ -191,10 +191,10 @@ func running(lane service.Lane, provers ...*Prover) (jobs int, memory int64) {
 func (p *Prover) AllottedSlots() int { return p.slots }
 
 // HasSlot reports whether a prover and its host can take another task of a lane, if given so many extra slots. The lanes
-// don't take each other's slots. The in-line lane has twice as many, since a convoy's tasks all come at once and most are brief.
+// don't take each other's slots. The in-line lane has four times as many, since a convoy's tasks all come at once and most are brief.
 func (p *Prover) HasSlot(lane service.Lane, extra int) bool {
 	if lane == service.InLine {
-		extra += p.slots
+		extra += 3 * p.slots
 	}
 	if own, _ := running(lane, p); len(p.lanes[lane]) >= 2*p.slots+extra || own >= p.slots+extra {
 		return false
