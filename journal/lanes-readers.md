@@ -44,6 +44,17 @@ A segment comes every 0.3 s, and takes 10 ms to read and 35 to verify. The waits
 
 Each does little alone, since reading outran verifying, and pushed out the segments that waited for it. With a minute's lag and twice the times, both together still took 97 s, against 201. So a gateway can still be pushed into this state, but it takes about twice the lag.
 
+### At full size
+
+These are one run each, on different hosts. The second had the lanes of the stores and the client too, so it does not show what each change gained. Its figures add the client's download and verifying, which the first's "answer" includes.
+
+| From the commit to a verified in-line result: the median call; the slowest 1%, in ms | Before | After |
+|---|---|---|
+| The peak | 101; 1,711 | 48; 95 |
+| 2.7 times the peak | 522; 29,427 | 105; 255 |
+
+Building the trees of leaves fell from 8% of a gateway's profile to 1%, and all of `POST /v1/receipts` from 27% to 18%.
+
 ## Options that lost
 
 - **Announcing only the tenants, or the lane.** Most tenants send both kinds of work, and a wait for many IDs does not know their lanes. Keys cost 4,000 hashes a second at the peak, and make the table of watches exact.
@@ -56,5 +67,7 @@ Each does little alone, since reading outran verifying, and pushed out the segme
 
 In the farthest region the gateway hears of a head 26 ms after one beside the leader does, which is the limit. It then takes 2 ms to read the segment, 9 to make its seal whole, and 7 to verify it. The client verifies for 7 more.
 
-By these parts, 9,000 results a second from 35 segments take a gateway about 1.2 cores: 0.5 for the seals, 0.3 for jobs' lines, and the rest for 1,600 waits. That is a sum, and was not run as one load.
-Each gateway still builds the whole tree of a segment's leaves, though it serves a third of them.
+At 2.7 times the peak the gateways are still 65 to 80% busy, and hold up to 1,660 MiB of their 2 GiB. That is probably why the median answer doubles there. Most of that time goes to submissions, HTTP/2 and the kernel.
+Of a result's way out, the largest parts are verifying seals, at 4% of the profile, and making them whole, at 3%.
+
+By the parts above, 9,000 results a second from 35 segments take a gateway about 1.2 cores: 0.5 for the seals, 0.3 for jobs' lines, and the rest for 1,600 waits. That is a sum. The full size gave each gateway at most about 6,500.
