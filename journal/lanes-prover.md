@@ -80,10 +80,17 @@ The seal and the prover now clear the registers first. The seal also derives its
 
 ## Live notes
 
-`bench --scene notes --duration 45s` ran once before these changes, and once after them with the old dispatch. Both times 60 to 110 other threads wanted the machine, so **neither run can judge the 10 s**: live notes had a p99 of 25 and 37 s, with 0 and 80 notes in files proved beside them.
+`bench --scene notes --duration 45s` ran three times on the 32 threads. Other work wanted them too, so that 50 to 110 threads were ready to run. **None of the runs can judge the 10 s, and none met it.**
+
+| | Live notes: median; p99, s | Refused, of 121 | Notes in files proved, of 130 | In line: median; p99, s |
+|---|---|---|---|---|
+| 0.3.0 | 17; 25 | 11 | 0 | 1.3; 2.8 |
+| These changes, with the old dispatch | 19; 37 | 11 | 80 | 1.4; 2.2 |
+| And the new dispatch, on a somewhat quieter machine | 11; 17 | 1 | 130 | 0.9; 1.8 |
+
 The provers' logs do show why half of the threads were idle.
 
-- Each prover had a note's task for 85 to 99% of the time. For 34 to 38% it also had an in-line task, which needs two threads. In 0.3.0 a stack, or two such tasks, paused the note's on all five. That is mended.
+- Each prover had a note's task for 85 to 99% of the time. For 34 to 38% it also had an in-line task, which uses two to four threads. In 0.3.0 a stack, or two such tasks, paused the note's on all five. That is mended.
 - One task fills only 70% of its threads. Four slices of two notes of 384 tokens took 2.5 s and 10.5 core-seconds on six. Keeping the threads awake would save 6% for 3% more processor time, and is not done for these.
 - Beside idle provers, four live batches stayed open for 9.5 to 10 s, which is their whole target. By reading, the pacer held them, and lets a batch go only when its target is spent.
 
