@@ -97,5 +97,7 @@ The provers' logs do show why half of the threads were idle.
 ## What stands in the way
 
 - **The limits of 5 ms for a stack and 9 for a seal are out of reach with these proofs.** A stack of three is 250 to 290 core-ms here and a seal 200 to 220, so even eight perfect threads need over 30 and 25. A third of that is hashing, at its kernel's limit.
+- **At full size the gain did not show.** That run had eight threads of a Zen 4, and the one before it a Zen 5. An in-line seal took 70 ms and about 230 core-ms, of which 4.4% was waiting awake.
+  On the seal's own thread, committing was 24% of the time, the constraints 20%, the bus 17%, running the circuit 10%, and grinding and the queries 6% each. A seal of two units costs nine tenths as much as one of three, so smaller stacks shorten only the stack.
 - **No serial part is large.** The largest are the lookups' small layers, with 6 ms in a slice, and running the seal's circuit, with 6. We count 2 to 4 ms each for splitting the constraints' last rounds by columns, for keeping a seal's wiring, and for keeping the members' whole trees. None was built.
 - **The verifiers are serial, and were not changed.** A seal takes 5 ms here, of which 1.4 is one chain of hashes. A stack takes 9.
