@@ -40,6 +40,7 @@ In `TestABatchPaysForItsLength`, a simulation with 7 core-ms a token and about 3
 | 2.5 | 3.1 | 4.0 |
 | 15 | 1.7 | 3.9 |
 
+Since [PRF6](bugs/fixed/PRF6-a-receipt-showed-another-tenants-length.md) a request moves only to where one of its own tenant waits.
 So classes save little on light live traffic, whose cost is the batches' fixed one.
 
 A job is admitted at the price of its mean line's class. That can be up to twice too much. A mix of very short and very long lines can cost more than that price, since attention grows with the square of the length.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A note's token costs tokenSeconds, and a batch of notes has a fixed cost of about three core-seconds.
@@ -204,7 +203,6 @@ func TestNotesKeepTheirTargetBesideABusyVersion(t *testing.T) {
 // A receipt names its batch's class of length, so that must be the class of one of its own tenant's requests.
 func TestNoTenantRidesInTheClassOfAnother(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "PRF6")
 	s := newNotes(t, 12, noteLengths...)
 	const curious = 7
 	shortest, seen, rode := s.models[len(s.models)-1], 0, 0

@@ -3,6 +3,8 @@ package batcher
 // Each class of length has a queue of its own, so light traffic would pay a batch's fixed cost for nearly every request. A request
 // has the same result in any longer class. So a queue joins a longer one's open batch if its rows there cost less than its own batch
 // would, and any batch fills its padding with shorter requests.
+//
+// A receipt names its batch's class. So a request moves only to where one of its own tenant waits, or it would show another's length.
 
 import (
 	"slices"
@@ -23,16 +25,25 @@ func (c *Batcher) mergeLengths() {
 		for tier := range queue.Tiers {
 			var longer *catalog.Version
 			for _, v := range slices.Backward(version.Lengths()) {
-				switch waiting := v.Queue.Tier(tier).Len(); {
-				case waiting == 0 || !v.Measured():
-				case longer != nil && c.gainsByJoining(pending{version: v, tier: tier}, pending{version: longer, tier: tier}):
-					c.requests.Move(c.clock.Now, v.Model, longer.Model, tier, waiting, time.Time{})
-				default:
+				if v.Queue.Tier(tier).Len() > 0 && v.Measured() && (longer == nil || !c.join(pending{version: v, tier: tier}, pending{version: longer, tier: tier})) {
 					longer = v
 				}
 			}
 		}
 	}
+}
+
+// join moves all of a tier's requests to a longer class's open batch, or none: a part of them would save no batch.
+func (c *Batcher) join(short, long pending) bool {
+	if !c.gainsByJoining(short, long) {
+		return false
+	}
+	hosts := long.version.Queue.Tenants(long.tier, long.tier)
+	if !short.waiting().AreAllOf(hosts) {
+		return false
+	}
+	c.requests.Move(c.clock.Now, short.version.Model, long.version.Model, short.tier, hosts, short.waiting().Len(), time.Time{})
+	return true
 }
 
 // gainsByJoining reports whether a tier's requests would cost less in a longer class's open batch, and leave it on time.
@@ -55,13 +66,18 @@ func (c *Batcher) gainsByJoining(short, long pending) bool {
 // the dearest first, and none that is due before the batch would be done.
 func (c *Batcher) fillFromShorter(p pending, rows int, makespan float64) {
 	v := p.version
+	shorter := v.Lengths()[:slices.Index(v.Lengths(), v)]
+	if len(shorter) == 0 || v.Queue.From(c.from(p)) >= rows {
+		return
+	}
+	hosts := v.Queue.Tenants(c.from(p), p.tier.End()-1)
 	done := c.clock.Now.Add(clock.Duration(makespan))
 	if p.due.After(done) && p.tier != queue.Bulk {
 		done = p.due
 	}
-	for _, shorter := range slices.Backward(v.Lengths()[:slices.Index(v.Lengths(), v)]) {
+	for _, class := range slices.Backward(shorter) {
 		for tier := p.tier; tier < p.tier.End(); tier++ {
-			c.requests.Move(c.clock.Now, shorter.Model, v.Model, tier, rows-v.Queue.From(c.from(p)), done)
+			c.requests.Move(c.clock.Now, class.Model, v.Model, tier, hosts, rows-v.Queue.From(c.from(p)), done)
 		}
 	}
 }

@@ -5,15 +5,34 @@ import (
 	"time"
 )
 
-// Move has up to n of the requests that wait in one version's tier wait in another's, which can prove them too. It passes over
-// those that are due before some time. The requests keep their places in line, and count against their tenants as before.
-func (t *Table) Move(now time.Time, from, to [32]byte, tier Tier, n int, notBefore time.Time) {
+// Tenants is a set of them.
+type Tenants map[string]bool
+
+// Tenants returns those who have a request waiting in the tiers from first to last.
+func (q *Queue) Tenants(first, last Tier) Tenants {
+	tenants := Tenants{}
+	for l := first; l <= last; l++ {
+		for _, r := range q.tiers[l].requests {
+			tenants[r.Key.Tenant] = true
+		}
+	}
+	return tenants
+}
+
+// AreAllOf reports whether every waiting request is of one of some tenants.
+func (w *Waiting) AreAllOf(tenants Tenants) bool {
+	return !slices.ContainsFunc(w.requests, func(r *request) bool { return !tenants[r.Key.Tenant] })
+}
+
+// Move has up to n of some tenants' requests that wait in one version's tier wait in another's, which can prove them too. It passes
+// over those that are due before some time. The requests keep their places in line, and count against their tenants as before.
+func (t *Table) Move(now time.Time, from, to [32]byte, tier Tier, of Tenants, n int, notBefore time.Time) {
 	w, moved := t.queues[from].Tier(tier), 0
 	for _, r := range w.requests {
 		if moved >= n {
 			break
 		}
-		if !r.Due.Before(notBefore) {
+		if of[r.Key.Tenant] && !r.Due.Before(notBefore) {
 			t.move(now, r, to)
 			moved++
 		}
