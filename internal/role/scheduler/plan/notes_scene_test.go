@@ -10,7 +10,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 var encoderLengths = []int{512, 384, 256, 192, 128, 64, 32, 16}
@@ -85,16 +84,8 @@ func TestLiveNotesGoBeforeAFloodOfFiles(t *testing.T) {
 	for _, slower := range []float64{1, 2} {
 		t.Run(fmt.Sprint(slower), func(t *testing.T) {
 			t.Parallel()
-			floodOfFiles(t, 1, slower)
+			everySeed(t, func(t *testing.T, seed uint64) { floodOfFiles(t, seed, slower) })
 		})
-	}
-}
-
-func TestLiveNotesGoBeforeEveryFloodOfFiles(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "KNO32")
-	for seed := uint64(2); seed <= 8 && !t.Failed(); seed++ {
-		floodOfFiles(t, seed, 2)
 	}
 }
 

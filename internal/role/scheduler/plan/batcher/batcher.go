@@ -166,6 +166,9 @@ func (c *Batcher) describe(p pending) capacity.Queue {
 	if from := c.from(p); from != p.tier {
 		q.Length += p.version.Queue.Tier(from).Len()
 	}
+	if p.tier == queue.Live { // its tasks pause for in-line ones, and have only the time that those leave
+		q.Remaining *= 1 - c.ComingInLineLoad()
+	}
 	if p.tier == queue.Bulk {
 		q.Length, q.Flow, q.Due = w.Companions(c.clock.Deadline), 0, math.Inf(1)
 	}
