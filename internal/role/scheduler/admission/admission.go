@@ -45,8 +45,6 @@ type Grant struct {
 	Overflowing map[string]bool
 	// OverflowingIn has, for each version, the tenants that hold more than their share in that version's work alone.
 	OverflowingIn map[[32]byte]map[string]bool
-	// InLine is the in-line lane's room.
-	InLine LaneRoom
 	// Behind is the age of what the scheduler has heard from the stores. The grant may leave out any younger request.
 	Behind time.Duration
 	// Expires is the served time at which a request that is accepted now is to fail.
@@ -62,12 +60,8 @@ type Terms struct {
 	Live, Overflow, Standard Room
 	// Light is the work of lone live requests that may come in the ordinary lane, and leave the version light.
 	Light float64
-	// InLine is the headroom for in-line requests, however full the other rooms are.
-	InLine float64
-	// InLineWait is the longest wait that a lone live request may ask for, and be in line.
-	InLineWait time.Duration
-	// RowPrice is the provers' time for one request. Price is more if the request's memory is scarcer than that time.
-	RowPrice float64
+	// InLine is the room for in-line requests, however full the other rooms are.
+	InLine InLine
 	// TooSlow says that even the version's quickest batch would miss the deadline. TooSlow only explains a refusal.
 	TooSlow bool
 }
@@ -105,8 +99,8 @@ type Controller struct {
 
 	// permits are the permits that the scheduler may not have heard of when it made the grant.
 	permits []*Permit
-	// spent is the work of those permits. spentLight is the part that was admitted as light, and spentInLine the part in line.
-	spent, spentLight, spentInLine float64
+	// spent is the work of those permits. spentLight is the part that was admitted as light.
+	spent, spentLight float64
 	// spentBy is each tenant's part of spent.
 	spentBy map[string]float64
 	// opened has the versions whose Opening is counted in spent.
@@ -127,7 +121,7 @@ type Permit struct {
 	count      int
 	// work is the requests' work times the number of gateways, since every gateway may be admitting as much.
 	work float64
-	// rows is work at the RowPrice, if the requests are in line.
+	// rows is work at the in-line Price, if the requests are in line.
 	rows    float64
 	settled time.Time
 	void    bool
@@ -140,7 +134,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.demand.fade(asked.Sub(c.asked))
-	c.lane.renew(asked.Sub(c.asked), g.InLine)
+	c.lane.renew(asked.Sub(c.asked))
 	c.grant, c.asked = g, asked
 	c.grant.Gateways = max(1, g.Gateways)
 	c.permits = slices.DeleteFunc(c.permits, func(p *Permit) bool {
@@ -150,7 +144,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	for _, work := range g.Held {
 		c.heaviest, c.mean = max(c.heaviest, work), c.mean+work/float64(len(g.Held))
 	}
-	c.spent, c.spentLight, c.spentInLine, c.spentBy, c.opened = 0, 0, 0, map[string]float64{}, map[[32]byte]bool{}
+	c.spent, c.spentLight, c.spentBy, c.opened = 0, 0, map[string]float64{}, map[[32]byte]bool{}
 	for _, p := range c.permits {
 		c.count(p)
 	}
@@ -169,10 +163,11 @@ func (c *Controller) count(p *Permit) {
 // spend counts a fraction of a permit's work as spent. A negative fraction is given back.
 func (c *Controller) spend(p *Permit, fraction float64) {
 	work := fraction * p.work
-	c.spent, c.lane.Free = c.spent+work, c.lane.Free-fraction*p.rows
+	c.spent += work
 	c.spentBy[p.tenant] += work
 	if p.Lane == service.InLine {
-		c.spentInLine += work
+		c.lane.spent += work
+		c.lane.spentRows[p.model] += fraction * p.rows
 	} else if p.light {
 		c.spentLight += work
 	}
@@ -237,12 +232,10 @@ func (c *Controller) Admit(now time.Time, ask service.Ask) (*Permit, service.Bus
 	price, room := terms.Price*float64(c.grant.Gateways), terms.Standard
 	loneLive, work := ask.Class == service.Live && ask.Job == "", price*float64(ask.Count)
 	p := &Permit{Expires: c.grant.Expires + c.grant.Behind + age, controller: c, tenant: ask.Tenant, model: ask.Queue(), count: ask.Count, work: work}
-	rows := terms.RowPrice * float64(c.grant.Gateways*ask.Count)
-	asksInLine, onTimeInLine := loneLive && ask.Within > 0 && ask.Within <= terms.InLineWait, c.spentInLine+work <= terms.InLine
+	asksInLine := loneLive && ask.Within > 0 && ask.Within <= terms.InLine.Wait
 	// A flood that the ordinary lane can't keep up with would gain nothing by a part of the in-line lane.
 	floods := c.grant.OverflowingIn[p.model][p.tenant]
-	if asksInLine && onTimeInLine && !floods && c.lane.take(p.model, p.tenant, rows) {
-		p.Lane, p.rows = service.InLine, rows
+	if rows := terms.InLine.Price * float64(c.grant.Gateways*ask.Count); asksInLine && !floods && c.lane.take(terms.InLine, p, rows) {
 		c.demand.add(ask.Tenant, rows)
 		return c.issue(p), service.Busy{}
 	}

@@ -49,15 +49,22 @@ func (d *demand) blame(own float64) float64 {
 }
 
 func (d *demand) fade(passed time.Duration) {
-	const negligible = 1e-7
-	if d.tenants == nil {
-		d.tenants = map[string]float64{}
-	}
-	left := math.Exp(-max(0, passed.Seconds()) / demandPeriod)
+	var left float64
+	d.tenants, left = faded(d.tenants, passed)
 	d.most, d.total = d.most*left, d.total*left
-	for tenant, share := range d.tenants {
-		if d.tenants[tenant] = share * left; share*left < negligible {
-			delete(d.tenants, tenant)
+}
+
+// faded ages some amounts, which may be nil, and returns the fraction that is left of each.
+func faded[K comparable](amounts map[K]float64, passed time.Duration) (_ map[K]float64, left float64) {
+	const negligible = 1e-7
+	if amounts == nil {
+		amounts = map[K]float64{}
+	}
+	left = math.Exp(-max(0, passed.Seconds()) / demandPeriod)
+	for key, amount := range amounts {
+		if amounts[key] = amount * left; amount*left < negligible {
+			delete(amounts, key)
 		}
 	}
+	return amounts, left
 }

@@ -242,10 +242,8 @@ func (c *Batcher) LeftForBulk(kept float64) float64 {
 }
 
 // PeakLiveLoad is about the highest that the live tier's has been in the last peakFades. A flood holds it down for a while.
-// The same work is a smaller part of a fleet that has grown since.
 func (c *Batcher) PeakLiveLoad() float64 {
-	grown := max(1, float64(c.meter.Provers())/float64(max(1, c.peakProvers)))
-	return c.peakLive / grown * math.Exp(-c.clock.Since(c.peaked).Seconds()/peakFades.Seconds())
+	return min(c.peakLive/c.capacity, maxLoad) * math.Exp(-c.clock.Since(c.peaked).Seconds()/peakFades.Seconds())
 }
 
 const peakFades = 30 * time.Minute

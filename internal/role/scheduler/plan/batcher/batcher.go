@@ -77,8 +77,6 @@ type Batcher struct {
 	capacity float64
 	peakLive float64
 	peaked   time.Time
-	// peakProvers is how many provers peakLive was a fraction of.
-	peakProvers int
 	// awaited says that a batch waits for the provers before it closes.
 	awaited bool
 	// waiting is why each tier is not a batch yet, and notice is when the gateways were last told that it is about to be.
@@ -113,7 +111,7 @@ func (c *Batcher) CloseBatches() {
 	c.dispatcher.SetBacklog(backlog)
 	live := c.Load(queue.Overflow)
 	if c.dispatcher.SetLiveLoad(live); live > c.PeakLiveLoad() {
-		c.peakLive, c.peaked, c.peakProvers = live, c.clock.Now, c.meter.Provers()
+		c.peakLive, c.peaked = live*c.capacity, c.clock.Now
 	}
 	if c.clock.Warm() {
 		c.closeConvoys(l)

@@ -246,9 +246,6 @@ func (m *Meter) Measured(name string) float64 {
 // Sustained is a prover's Speed over the last seconds, or 0 if it has not been timed.
 func (m *Meter) Sustained(name string) float64 { return m.record.Provers[name].sustained }
 
-// Provers counts those that were alive at the last refresh.
-func (m *Meter) Provers() int { return len(m.live) }
-
 func (m *Meter) speed(s Speed) float64 { return math.Exp(s.Log + m.record.Fleet.Log) }
 
 // A Timing is one attempt at a task.

@@ -48,7 +48,7 @@ func (h *Headroom) Grant(gateways int) admission.Grant { return h.grant(gateways
 func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 	held, overhead := h.held()
 	g := admission.Grant{
-		Gateways: gateways, Terms: map[shape.Digest]admission.Terms{}, Held: held, InLine: h.laneRoom(),
+		Gateways: gateways, Terms: map[shape.Digest]admission.Terms{}, Held: held,
 		Overflowing: h.requests.Overflowing(), OverflowingIn: map[shape.Digest]map[string]bool{},
 	}
 	used := usage{bytes: h.openBytes(), overhead: overhead, doubt: h.batcher.Doubt(), bulk: h.bulkSlack(forJob)}
@@ -61,10 +61,8 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 			used.dearest = max(used.dearest, v.Menu.Cover(1).Busy)
 		}
 	}
-	inLineWaits := h.inLineWaits()
 	for _, v := range h.catalog.Versions {
 		terms := h.terms(v, used, forJob)
-		terms.InLineWait = inLineWaits[v]
 		if h.hasTerms(v) {
 			g.Terms[v.Model] = terms
 		}
@@ -72,6 +70,7 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 			g.OverflowingIn[v.Model] = over
 		}
 	}
+	h.grantLane(&g)
 	return g
 }
 
@@ -156,7 +155,7 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 	backlog := h.batcher.Backlog(v)
 	t.Light = v.Queue.LightRoom(h.clock.Now)
 	// In-line requests wait only for each other. Admitting them makes no other work late, since they keep to a small share.
-	t.RowPrice, t.InLine = h.rowPrice(v), min(memory, h.clock.Mark(clock.GrowthMark)-backlog.InLine-v.Menu.Quickest.Latency())
+	t.InLine.Headroom = min(memory, h.clock.Mark(clock.GrowthMark)-backlog.InLine-v.Menu.Quickest.Latency())
 	if !forJob && h.batcher.LiveIsATrickle() {
 		least := leastLoad(v, used) - backlog.Total
 		used.bulk.alone, used.bulk.aloneHeavy = max(used.bulk.alone, least), max(used.bulk.aloneHeavy, least)

@@ -23,16 +23,24 @@ func (h *Headroom) rowPrice(v *catalog.Version) float64 {
 	return v.Menu.Price() * v.Menu.Steady.Pool.Shown() * h.catalog.Fleet().Overlap(v.Team)
 }
 
-// laneRoom is the work of rows that could come at once, and leave the lane within rowShare.
-func (h *Headroom) laneRoom() admission.LaneRoom {
-	load, versions := 0.0, 1.0
-	for _, v := range h.catalog.Versions {
-		if rate := v.Queue.InLineRate(h.clock.Now); v.Menu != nil && rate*queue.InLinePeriod.Seconds() >= 1 {
-			load, versions = load+rate*h.rowPrice(v), versions+1
-		}
+// inLineRows is the part of the provers' time that a version's rows have lately taken in line.
+func (h *Headroom) inLineRows(v *catalog.Version) float64 {
+	return v.Queue.InLineRate(h.clock.Now) * h.rowPrice(v)
+}
+
+// grantLane adds the terms of the in-line lane to a grant. The versions share rowShare by max-min fairness.
+func (h *Headroom) grantLane(g *admission.Grant) {
+	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return g.Terms[v.Model].Price == 0 })
+	var rows []float64
+	for _, v := range versions {
+		rows = append(rows, h.inLineRows(v))
 	}
-	period := queue.InLinePeriod.Seconds()
-	return admission.LaneRoom{Free: (rowShare - load) * period, Fair: rowShare / versions * period}
+	level, waits := queue.FairLevel(rows, rowShare), h.inLineWaits(versions)
+	for _, v := range versions {
+		t := g.Terms[v.Model]
+		t.InLine.Wait, t.InLine.Price, t.InLine.Rows = waits[v], h.rowPrice(v), (level-h.inLineRows(v))*queue.InLinePeriod.Seconds()
+		g.Terms[v.Model] = t
+	}
 }
 
 // If the cluster can't afford small batches for all its versions, the cheapest may have cheapestShare of its time.
@@ -46,12 +54,11 @@ const cheapestShare = 0.1
 //
 // Suppose also that a zone is lost beside a flood. The provers that are left come to the flood only after it is due, and live
 // requests, which are due later, would wait for all of it. So while a flood is behind, any target of the cluster counts as short.
-func (h *Headroom) inLineWaits() map[*catalog.Version]time.Duration {
+func (h *Headroom) inLineWaits(versions []*catalog.Version) map[*catalog.Version]time.Duration {
 	named, afforded := min(service.InLineWait, h.clock.Target-time.Nanosecond), service.InLineWait
 	if h.batcher.FloodIsBehind() {
 		afforded = max(afforded, h.clock.Target)
 	}
-	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return v.Menu == nil })
 	slices.SortStableFunc(versions, func(a, b *catalog.Version) int { return cmp.Compare(a.Menu.Cover(1).Fixed, b.Menu.Cover(1).Fixed) })
 	waits, all, left := map[*catalog.Version]time.Duration{}, 0.0, cheapestShare
 	for _, v := range versions {

@@ -80,16 +80,20 @@ func (t *Table) Share(waits Waits) {
 	for _, h := range t.shares.tenants {
 		held = append(held, h.work)
 	}
-	slices.Sort(held)
-	left := waits.Budget
-	for len(held) > 1 && held[0]*float64(len(held)) <= left {
-		left, held = left-held[0], held[1:]
-	}
-	t.shares.waits, t.shares.level = waits, left/float64(max(1, len(held)))
+	t.shares.waits, t.shares.level = waits, FairLevel(held, waits.Budget)
 	// Two tiers need two batches, which is a waste if neither can pass the other. But a flood must not pass itself.
 	if waits.Longest.Seconds() <= 2*waits.Budget && t.shares.overflowed == 0 {
 		t.shares.level = math.Inf(1)
 	}
+}
+
+// FairLevel is the most that anyone may take of a budget under max-min fairness, beside what each takes now. It sorts those.
+func FairLevel(taken []float64, budget float64) float64 {
+	slices.Sort(taken)
+	for len(taken) > 1 && taken[0]*float64(len(taken)) <= budget {
+		budget, taken = budget-taken[0], taken[1:]
+	}
+	return budget / float64(max(1, len(taken)))
 }
 
 // Longest is that of the last Waits.
