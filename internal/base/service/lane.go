@@ -16,7 +16,7 @@ type Lane uint8
 const (
 	// Ordinary is the lane of all other work, of any class. It is the zero value.
 	Ordinary Lane = iota
-	// InLine is the lane of the lone live requests that are due within InLineWait, as far as admission has room for them.
+	// InLine is the lane of the lone live requests that are due soon, usually within InLineWait, as far as admission has room for them.
 	InLine
 	// Lanes is their number.
 	Lanes

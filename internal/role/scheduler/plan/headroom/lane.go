@@ -17,10 +17,11 @@ import (
 // clock.LateMark is still on time if it loses that part.
 const rowShare = 1 - clock.LateMark
 
-// rowPrice is the seconds of the whole fleet's time that one in-line request takes. It goes by the provers' speeds, and not
-// by the throughput that they have shown, or a cold cluster would have little room.
+// rowPrice is the seconds of all the provers' time that one in-line request takes. It goes by the provers' speeds alone. The throughput
+// that they have shown, and the stores' time for a row, both start from the worst case, so a cold cluster would have little room.
 func (h *Headroom) rowPrice(v *catalog.Version) float64 {
-	return v.Menu.Price() * v.Menu.Steady.Pool.Shown() * h.catalog.Fleet().Overlap(v.Team)
+	f := v.Menu.Steady
+	return f.Work / float64(f.Rows) / f.Pool.Capacity * f.Pool.Shown() * h.catalog.Fleet().Overlap(v.Team)
 }
 
 // inLineRows is the part of the provers' time that a version's rows have lately taken in line.
