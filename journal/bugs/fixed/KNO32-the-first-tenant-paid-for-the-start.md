@@ -10,4 +10,4 @@
 
 **Test.** `TestNobodyPaysForWarmingUp`, which failed before.
 
-**Cost.** None. The same report's other half, that live notes wait for 13 to 37 s, is a matter of speed, and is still open.
+**Cost.** None. The same report's other half, that live notes wait for 13 to 37 s, is a matter of speed: see [the lanes](../../lanes-admission.md#live-notes).

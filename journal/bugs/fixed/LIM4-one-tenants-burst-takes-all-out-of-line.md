@@ -1,11 +1,13 @@
-# LIM4. One tenant's burst takes every tenant out of line
+# LIM4. One tenant's burst took every tenant out of line
 
-**Found by** an independent test past the limits of 0.3.0. It is open.
+**Found by** an independent test past the limits of 0.3.0. A review of the design found the same, as DES5.
 
-**How it shows.** A light tenant's median went from 0.6 s to between 2 and 4.5 s while another tenant flooded the same version.
+**How it showed.** A light tenant's median went from 0.6 s to between 2 and 4.5 s while another tenant flooded the same version.
 
-**Cause.** `queue/light.go` decides lightness for a whole version, from all tenants' arrivals.
+**Cause.** `queue/light.go` decided for a whole version, from all tenants' arrivals, whether its requests were in line. It could change its answer after they were accepted.
 
-**What would cure it.** Share a version's allowance among its tenants.
+**Fix.** [Admission decides each request's lane](../../lanes-admission.md), once. A tenant may use sixteen times the room that is still free in its version's share.
 
-**Test.** `TestOneTenantsBurstLeavesAnotherInLine` is marked as expected to fail. In the simulator the median is 1.3 s, against 0.7 beside a flood of a twin.
+**Test.** `TestOneTenantsBurstLeavesAnotherInLine`, which failed before, and `TestOnlyTheHeaviestTenantsExcessLeavesTheLane`.
+
+**Cost.** A version whose requests are split between the lanes pays for two batches.
