@@ -229,8 +229,10 @@ func (c *Batcher) closedBefore(p pending) (seconds float64) {
 }
 
 // Load is the fraction of the cluster's time that the batches of the tiers before this one have lately taken.
-func (c *Batcher) Load(before queue.Tier) (load float64) {
-	for tier := range before {
+func (c *Batcher) Load(before queue.Tier) float64 { return c.load(queue.InLine, before) }
+
+func (c *Batcher) load(from, before queue.Tier) (load float64) {
+	for tier := from; tier < before; tier++ {
 		load += c.fraction(&c.loads[tier])
 	}
 	return min(load, maxLoad)

@@ -33,7 +33,9 @@ func (c *Batcher) closeConvoys(l line) {
 	}
 	c.dispatcher.SetConvoyQueues(versions)
 	for slices.ContainsFunc(batches, func(b convoy.Batch) bool { return !b.Held }) {
-		plan := c.meter.Convoys(clock.Tick.Seconds()).Plan(batches)
+		cluster := c.meter.Convoys(clock.Tick.Seconds())
+		cluster.Taken = c.load(queue.Live, queue.Tiers)
+		plan := cluster.Plan(batches)
 		if plan.CloseIn > clock.Tick.Seconds()/2 && !overdue && !c.isAlone(open[plan.Members[0].Batch], batches) {
 			return
 		}

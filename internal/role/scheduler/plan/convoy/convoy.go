@@ -29,7 +29,7 @@ const (
 	// For the same reason a batch stays open for at least minOpen of the time that its quickest way takes, even if that makes it late. So slower steps make fewer convoys.
 	minOpen = 0.6
 	// But steps may be slow only because the nodes are far apart. So a batch may close sooner while all the versions could do so with
-	// spareShare of the provers' time. Below leastOpen of its quickest way, twice the convoys would gain its callers next to nothing.
+	// spareShare of the provers' idle time. Below leastOpen of its quickest way, twice the convoys would gain its callers next to nothing.
 	spareShare, leastOpen = 0.4, 0.2
 	// The margin is so many of the steps' deviations. Their times have a long tail, so that is about their slowest fiftieth.
 	deviations = 4.0
@@ -77,6 +77,8 @@ type Cluster struct {
 	Times Spread
 	// Answer is what a request spends outside the scheduler's view: being sent, and its result being fetched and verified.
 	Answer float64
+	// Taken is the fraction of the provers' time that ordinary work takes. It must be under 1.
+	Taken float64
 	// Tick is the time between two plans. A convoy that closes so much too late still counts as on time.
 	Tick float64
 }
@@ -193,7 +195,7 @@ func (c *Cluster) mustStayOpen(b *Batch, batches int) float64 {
 	lead, _ := b.Leads.Of(class.Lead)
 	stack, _ := c.Times.Of(alone.Time)
 	busy := class.Busy * (class.Cost + alone.Cost) / class.Cost // with a stack of its own
-	way, affordable := lead+stack+c.Answer, float64(batches)*busy/spareShare
+	way, affordable := lead+stack+c.Answer, float64(batches)*busy/(spareShare*(1-c.Taken))
 	return max(min(minOpen*way-b.Age, affordable-b.Open), leastOpen*way-b.Open)
 }
 

@@ -114,16 +114,16 @@ func TestSlowerStepsNeverMultiplyTheConvoys(t *testing.T) {
 }
 
 // Distant stores put half a second just out of reach.
-func TestOnlyALargeClusterClosesEarlyForATargetOutOfReach(t *testing.T) {
-	open := func(provers, wait float64) float64 {
+func TestOnlyAnIdleClusterClosesEarlyForATargetOutOfReach(t *testing.T) {
+	open := func(provers, taken, wait float64) float64 {
 		c, b := steadyCluster(), small(0, 400)
-		c.Answer, b.Wait, b.Classes = 0.2, wait, []Class{{Rows: 256, Units: 1, Lead: 0.06, Busy: 0.06 / provers, Cost: 0.06}}
+		c.Answer, c.Taken, b.Wait, b.Classes = 0.2, taken, wait, []Class{{Rows: 256, Units: 1, Lead: 0.06, Busy: 0.06 / provers, Cost: 0.06}}
 		return c.Plan(slices.Repeat([]Batch{b}, 6)).CloseIn
 	}
-	if few, many := open(6, 0.5), open(48, 0.5); few < 0.29 || many > 0.11 {
-		t.Errorf("a batch stays open for %.2f s on 6 provers, and for %.2f s on 48", few, many)
+	if few, many, busy := open(6, 0, 0.5), open(48, 0, 0.5), open(48, 0.85, 0.5); min(few, busy) < 0.29 || many > 0.11 {
+		t.Errorf("a batch stays open for %.2f s on 6 provers, %.2f s on 48, and %.2f s if those are busy", few, many, busy)
 	}
-	if least := open(1000, 0.01); least < 0.09 {
+	if least := open(1000, 0, 0.01); least < 0.09 {
 		t.Errorf("under a target of 10 ms a batch stays open for only %.3f s", least)
 	}
 }
