@@ -68,7 +68,7 @@ type Batcher struct {
 	behind bool
 
 	pacer, inLinePacer pacer
-	convoyPacers       map[*catalog.Version]*convoyPacer
+	convoyPacers       map[*catalog.Version]convoyPacer
 	inLineLoad         queue.Rate              // seconds of the provers' time
 	loads              [queue.Tiers]queue.Rate // seconds of the cluster's time
 	liveRows           queue.Rate              // the part of the in-line and live tiers' that is no overhead
@@ -90,7 +90,7 @@ func New(clock *clock.Clock, requests *queue.Table, meter *capacity.Meter, versi
 	return &Batcher{
 		clock: clock, requests: requests, meter: meter, catalog: versions, work: work, dispatcher: dispatcher, capacity: 1,
 		waiting: map[*queue.Waiting]Reason{}, notice: map[*catalog.Version]time.Time{},
-		convoyPacers: map[*catalog.Version]*convoyPacer{}, delays: map[*catalog.Version]delay{}, comingInLine: queue.Rate{Period: comingPeriod},
+		convoyPacers: map[*catalog.Version]convoyPacer{}, delays: map[*catalog.Version]delay{}, comingInLine: queue.Rate{Period: comingPeriod},
 	}
 }
 
@@ -99,7 +99,7 @@ func (c *Batcher) CloseBatches() {
 	clear(c.waiting)
 	c.mergeLengths()
 	maps.DeleteFunc(c.notice, func(v *catalog.Version, _ time.Time) bool { return !c.Closing(v) })
-	maps.DeleteFunc(c.convoyPacers, func(v *catalog.Version, _ *convoyPacer) bool { return v.Forgotten })
+	maps.DeleteFunc(c.convoyPacers, func(v *catalog.Version, _ convoyPacer) bool { return v.Forgotten })
 	maps.DeleteFunc(c.delays, func(_ *catalog.Version, d delay) bool { return c.clock.Since(d.at) > delayLasts })
 	defer c.noteDelays()
 	_, done := c.work.MeasureBacklog()
@@ -303,11 +303,14 @@ func (c *Batcher) closeWithoutDispatch(p pending, f *capacity.Forecast) *workloa
 		return nil
 	}
 	c.fillFromShorter(p, f.Rows, f.Makespan)
-	// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
-	if c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2 {
-		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare(p))
-	} else if p.tier <= queue.Live || !p.menu().Cheap(f, p.waiting().Len()) {
-		c.chargeFixed(p, c.overhead(p, f))
+	switch o := c.overhead(p, f); {
+	case p.tier == queue.InLine:
+		c.chargeInLine(p, o.provers*f.Pool.Shown())
+	case c.givesWay(p) && c.clock.Since(p.accepted) < c.wait(p)/2:
+		// A cheap batch that is in no hurry gives way to the live ones, so they need not wait for its debt too.
+		c.pacer.charge(c.clock.Now, c.clock.Target, overhead{stores: f.Storing}, c.fixedShare())
+	case p.tier == queue.Live || !p.menu().Cheap(f, p.waiting().Len()):
+		c.pacer.charge(c.clock.Now, c.clock.Target, o, c.fixedShare())
 	}
 	busy := f.Work/f.Pool.Capacity*c.catalog.Fleet().Overlap(v.Team) - c.shared(p, f)
 	c.count(&c.loads[p.tier], max(f.Busy*c.catalog.Fleet().Overlap(v.Team)-c.shared(p, f), f.Storing))

@@ -53,7 +53,8 @@ func (c *Batcher) closeConvoys(l line) {
 
 // heldFor is what keeps a batch from leading a convoy, or Filling if nothing does.
 func (c *Batcher) heldFor(p pending) Reason {
-	proversAfford, _ := c.pacerOf(p).allows(c.clock.Now, c.clock.Target)
+	own := c.convoyPacers[p.version]
+	proversAfford, _ := own.allows(c.clock.Now, c.clock.Target)
 	_, storesAfford := c.inLinePacer.allows(c.clock.Now, c.clock.Target)
 	switch {
 	case !storesAfford:
@@ -64,6 +65,37 @@ func (c *Batcher) heldFor(p pending) Reason {
 		return BusyProvers
 	}
 	return Filling
+}
+
+// A convoyPacer paces one version's in-line batches. load is the fraction of the provers' time that their overheads have lately taken.
+type convoyPacer struct {
+	pacer
+	load queue.Rate
+}
+
+// chargeInLine adds the seconds that an in-line batch takes of the provers, beyond its rows, to its version's debt. The versions
+// share the lane's time for that by max-min fairness, or a large model's fixed costs would make the small models miss their targets.
+//
+// A deadline is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late. Those that
+// have only the cluster's target grow as soon as that work is backed up, since no admin has chosen to pay for them.
+func (c *Batcher) chargeInLine(p pending, seconds float64) {
+	share, backlog := capacity.ConvoyShare*p.version.Nearness(), c.Outstanding()
+	passesBacklog := c.wait(p) >= c.clock.Target && backlog.Total-backlog.InLine > c.clock.Target.Seconds()
+	if c.frugal {
+		share = frugalShare
+	} else if c.pressed || passesBacklog {
+		share = passingShare
+	}
+	own, loads := c.convoyPacers[p.version], []float64{share} // the first is what this version would like
+	for v, other := range c.convoyPacers {
+		if v != p.version {
+			loads = append(loads, other.load.At(c.clock.Now))
+		}
+	}
+	own.load.Period = queue.InLinePeriod
+	own.load.Add(c.clock.Now, seconds)
+	own.charge(c.clock.Now, c.clock.Target, overhead{provers: seconds}, queue.FairLevel(loads, share))
+	c.convoyPacers[p.version] = own
 }
 
 // isAlone reports whether nothing is gained by waiting: no more requests are coming, and no convoy is under way. A client that

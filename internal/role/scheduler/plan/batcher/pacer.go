@@ -5,7 +5,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/clock"
-	"github.com/sliceproof/sliceproof/internal/role/scheduler/plan/queue"
 )
 
 // passingShare is the fraction of the cluster's time that small batches may take in order to pass a flood. Any more would
@@ -24,36 +23,10 @@ type pacer struct {
 // SetFrugal says whether fixed costs must keep to frugalShare. Live batches then grow, and miss the target, so that fewer requests are refused.
 func (c *Batcher) SetFrugal(frugal bool) { c.frugal = frugal }
 
-// pacerOf gives in-line batches pacers of their own, so that they never wait for the debts of dearer batches.
-func (c *Batcher) pacerOf(p pending) *pacer {
-	if p.tier == queue.InLine {
-		return &c.convoyPacer(p.version).pacer
-	}
-	return &c.pacer
-}
-
-// chargeFixed adds a batch that is closing to its pacer's debts.
-func (c *Batcher) chargeFixed(p pending, o overhead) {
-	share := c.fixedShare(p)
-	if p.tier == queue.InLine {
-		o.provers, share = c.divideShare(p.version, o.provers*p.version.Menu.Steady.Pool.Shown(), share)
-	}
-	c.pacerOf(p).charge(c.clock.Now, c.clock.Target, o, share)
-}
-
-// fixedShare is the fraction of the provers' time that the fixed costs of in-line batches may take, or those of all other batches. A deadline
-// is a promise and a target is not, so in-line batches grow while the work that they pass is about to be late.
-// Those that have only the cluster's target grow as soon as that work is backed up, since no admin has chosen to pay for them.
-func (c *Batcher) fixedShare(p pending) float64 {
-	backlog := c.Outstanding()
-	passesBacklog := c.wait(p) >= c.clock.Target && backlog.Total-backlog.InLine > c.clock.Target.Seconds()
-	switch {
-	case c.frugal:
+// fixedShare is the fraction of the provers' time that the fixed costs of ordinary batches may take.
+func (c *Batcher) fixedShare() float64 {
+	if c.frugal {
 		return frugalShare
-	case p.tier == queue.InLine && (c.pressed || passesBacklog):
-		return passingShare
-	case p.tier == queue.InLine:
-		return capacity.ConvoyShare * p.version.Nearness()
 	}
 	return capacity.MaxFixedShare * (1 - c.InLineLoad())
 }
