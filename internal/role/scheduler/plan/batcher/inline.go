@@ -33,9 +33,7 @@ func (c *Batcher) closeConvoys(l line) {
 	}
 	c.dispatcher.SetConvoyQueues(versions)
 	for slices.ContainsFunc(batches, func(b convoy.Batch) bool { return !b.Held }) {
-		cluster := c.meter.Convoys(clock.Tick.Seconds())
-		cluster.Taken = c.load(queue.Live, queue.Tiers)
-		plan := cluster.Plan(batches)
+		plan := c.meter.Convoys(clock.Tick.Seconds(), c.load(queue.Live, queue.Tiers)).Plan(batches)
 		if plan.CloseIn > clock.Tick.Seconds()/2 && !overdue && !c.isAlone(open[plan.Members[0].Batch], batches) {
 			return
 		}

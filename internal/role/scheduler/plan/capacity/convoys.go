@@ -13,14 +13,14 @@ const ConvoyShare = 0.65
 // the result and fetch it. The farthest gateway, whose callers are the slowest, takes fetchTime times as long as storing it did.
 const answerTime, fetchTime = 0.04, 1.5
 
-// Convoys describes the cluster to a planner of convoys, which plans once in each tick.
-func (m *Meter) Convoys(tick float64) *convoy.Cluster {
+// Convoys describes the cluster to a planner of convoys, which plans once in each tick. Ordinary work has taken a fraction of the provers' time.
+func (m *Meter) Convoys(tick, taken float64) *convoy.Cluster {
 	var stacks []convoy.Stack
 	for _, size := range m.sizes {
 		cost := m.stacking(size) + m.Sealing(size) + m.Finishing(size, 0)
 		stacks = append(stacks, convoy.Stack{Units: size.Units, Time: m.StackTime(size), Cost: cost})
 	}
-	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + fetchTime*m.inLineStoring(), Tick: tick}
+	return &convoy.Cluster{Stacks: stacks, Shared: m.largest.Units, Times: m.convoyTimes, Answer: answerTime + fetchTime*m.inLineStoring(), Taken: taken, Tick: tick}
 }
 
 // StackTime is the seconds from an in-line stack's leaving until its results are stored, if nothing is in its way.

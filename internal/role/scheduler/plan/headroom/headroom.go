@@ -51,7 +51,7 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 		Gateways: gateways, Terms: map[shape.Digest]admission.Terms{}, Held: held,
 		Overflowing: h.requests.Overflowing(), OverflowingIn: map[shape.Digest]map[string]bool{},
 	}
-	used := usage{bytes: h.openBytes(), overhead: overhead, doubt: h.batcher.Doubt(), bulk: h.bulkSlack(forJob)}
+	used := usage{bytes: h.openBytes(), overhead: overhead, doubt: h.batcher.Doubt(), bulk: h.bulkSlack(forJob), lane: h.inLineTerms()}
 	used.heaviest, used.contested = heaviest(held)
 	if forJob {
 		used.inLine = h.batcher.ComingInLineLoad()
@@ -70,7 +70,6 @@ func (h *Headroom) grant(gateways int, forJob bool) admission.Grant {
 			g.OverflowingIn[v.Model] = over
 		}
 	}
-	h.grantLane(&g)
 	return g
 }
 
@@ -104,6 +103,8 @@ type usage struct {
 	// inLine is the fraction of the time that a job must leave to in-line calls. Lone requests need not leave that time: they come
 	// a few at a time, so under a job's limit they would leave the provers idle.
 	inLine float64
+	// lane has each version's part of the in-line lane.
+	lane map[*catalog.Version]admission.InLine
 }
 
 // secondsPerByte makes the bound on the open requests' bytes one on seconds, so that there is one resource to share.
@@ -155,6 +156,7 @@ func (h *Headroom) terms(v *catalog.Version, used usage, forJob bool) admission.
 	backlog := h.batcher.Backlog(v)
 	t.Light = v.Queue.LightRoom(h.clock.Now)
 	// In-line requests wait only for each other. Admitting them makes no other work late, since they keep to a small share.
+	t.InLine = used.lane[v]
 	t.InLine.Headroom = min(memory, h.clock.Mark(clock.GrowthMark)-backlog.InLine-v.Menu.Quickest.Latency())
 	if !forJob && h.batcher.LiveIsATrickle() {
 		least := leastLoad(v, used) - backlog.Total

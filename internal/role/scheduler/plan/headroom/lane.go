@@ -29,19 +29,18 @@ func (h *Headroom) inLineRows(v *catalog.Version) float64 {
 	return v.Queue.InLineRate(h.clock.Now) * h.rowPrice(v)
 }
 
-// grantLane adds the terms of the in-line lane to a grant. The versions share rowShare by max-min fairness.
-func (h *Headroom) grantLane(g *admission.Grant) {
-	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return g.Terms[v.Model].Price == 0 })
+// inLineTerms has the terms of each version that can take a request, but for their Headroom. The versions share rowShare by max-min fairness.
+func (h *Headroom) inLineTerms() map[*catalog.Version]admission.InLine {
+	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return h.price(v) == 0 })
 	var rows []float64
 	for _, v := range versions {
 		rows = append(rows, h.inLineRows(v))
 	}
-	level, waits := queue.FairLevel(rows, rowShare), h.inLineWaits(versions)
-	for _, v := range versions {
-		t := g.Terms[v.Model]
-		t.InLine.Wait, t.InLine.Price, t.InLine.Rows = waits[v], h.rowPrice(v), (level-h.inLineRows(v))*queue.InLinePeriod.Seconds()
-		g.Terms[v.Model] = t
+	level, terms := queue.FairLevel(rows, rowShare), map[*catalog.Version]admission.InLine{}
+	for v, wait := range h.inLineWaits(versions) {
+		terms[v] = admission.InLine{Wait: wait, Price: h.rowPrice(v), Rows: (level - h.inLineRows(v)) * queue.InLinePeriod.Seconds()}
 	}
+	return terms
 }
 
 // If the cluster can't afford small batches for all its versions, the cheapest may have cheapestShare of its time.
