@@ -103,7 +103,7 @@ None of these was timed on a quiet machine. Stage 2 should time them first.
 
 - STO9's fix was taken out, since it let a revoked token work.
 - 200 new histories, `make check` and `make check-large` did not run, for want of cores. Nor did any benchmark, or any test on several machines.
-- [PRF6](bugs/PRF6-a-receipt-shows-another-tenants-length.md) has a fix that was taken out. It waits for KNO32's cure in admission.
+- [PRF6](bugs/fixed/PRF6-a-receipt-showed-another-tenants-length.md) has a fix that was taken out. It waits for KNO32's cure in admission.
 - KN2 and KN14 are narrowed, and their pages argue that the rest is impossible from inside. A fence in a shared bucket, and asking witnesses before serving, were weighed and not built.
 - The known issues with a star have no marked test, and nor has FXM3.
 
