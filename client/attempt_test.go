@@ -184,7 +184,7 @@ func TestOneGatewayThatHangsDoesNotPassForASlowUplink(t *testing.T) {
 		}
 		c.gateways.all[0].submissions[service.InLine].Transport, c.gateways.all[1].submissions[service.InLine].Transport = buffer{time.Hour}, buffer{time.Second}
 		for _, g := range c.gateways.all {
-			g.others[service.InLine].Transport = buffer{} // or the probes would look these names up
+			g.others[service.InLine].Transport, g.others[service.Ordinary].Transport = buffer{}, buffer{} // or the probes would look these names up
 		}
 		start := time.Now()
 		var all sync.WaitGroup
