@@ -29,6 +29,7 @@ All runs were on three crowded cores, with `bench --round-trips 30ms,50ms,70ms -
 | Groups and the scheduler's feed alone, with groups of 17 ms (3cba5edb). The step "record" at 150 a second, one run each | 110 ms | 84 |
 | The same step at 100 a second, with groups of 25 ms and the other parts' changes too. Three runs each, in turn | 97, 94, 93 ms | 80, 84, 89 |
 | The stores' core-ms a result in those runs | 6.5, 6.3, 6.1 | 6.1, 6.6, 6.7 |
+| The step at full size, with all the lanes' changes, on slower hosts that held back both leaders. A median call at the peak, and at 2.7 times. One run each | 115; 184 ms | 104; 130 |
 | Reads before a one-row `infer` is recorded. Counted by a test, and not timed | 2 | 0 |
 
 The second connection, the order within a tenant, the bound on jobs' cores and the shedding at a starved gateway each have a test of their order, and **were not timed by themselves**. They matter only beside bulk work, which three cores can't carry.
@@ -66,5 +67,8 @@ A prover's word on the lane is likewise dropped before a handler sees it.
 Of the 84 ms, 55 are the links, and about 14 the open group. The rest is two writes to disk, and crowded cores.
 
 The scheduler could hear of a request before it is committed, which would save 30 ms. But a proposal may be lost or refused, and one unknown request has the stores refuse its whole stack. That was not tried.
+
+In that run at full size the slowest 1% at the peak took 896 ms, in its first 20 s, though the leader answered every group within 256. So they waited between the commit and the scheduler. The cause was not traced here.
+A starved leader cost in-line calls 7 s there. With the stores alone, and 2,400 calls a second, it cost 1 to 2.7 s in five runs, and none was refused. So the rest is probably not on this way.
 
 Both lanes share Raft's one log, and so its stream. A bulk batch's record is a burst of some hundred KiB there.
