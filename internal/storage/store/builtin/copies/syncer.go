@@ -243,5 +243,11 @@ func (s *Syncer) Diverged() error {
 // Sound reports whether the scrub has had its first turn, and the archive has no known damage.
 func (s *Syncer) Sound() bool { return s.scrubbed.Load() && s.archive.Sound() }
 
+// FarBehind reports whether the archive lacks more of the committed segments than one round of fetching brings.
+func (s *Syncer) FarBehind() bool {
+	announced, _ := s.archive.AnnouncedHead()
+	return s.Wanted().Head.Number > announced.Number+fetchAtOnce
+}
+
 // Fetched returns the bytes that have come from other archives, to catch up or to repair.
 func (s *Syncer) Fetched() int64 { return s.fetched.Load() }

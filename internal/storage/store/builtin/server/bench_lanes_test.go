@@ -26,6 +26,7 @@ var (
 	lineRate   = flag.Int("lines", 16000, "jobs' lines a second")
 	apart      = flag.Duration("apart", 30*time.Millisecond, "the round trip between two stores")
 	starveFor  = flag.Duration("starve", 0, "leave the leader this much of every 100 ms, and time only the steps that begin 5 s later")
+	downFor    = flag.Duration("down", 0, "freeze the leader for this long, and time only the steps after its return")
 	idleJobs   = flag.Int("idle-jobs", 0, "jobs that stay open meanwhile")
 )
 
@@ -86,6 +87,10 @@ func BenchmarkLanes(b *testing.B) {
 	if *starveFor > 0 {
 		w.from = time.Now().Add(5 * time.Second)
 		defer d.starve(leader, *starveFor)()
+	}
+	if *downFor > 0 {
+		w.from = time.Now().Add(*downFor)
+		work.Go(func() { d.pause(leader); time.Sleep(*downFor); d.resume(leader) })
 	}
 	var decided atomic.Int64
 	offer := func(perSecond float64, f func()) {

@@ -156,3 +156,23 @@ func TestAStarvedStoreIsRelieved(t *testing.T) {
 	eventually(t, "gateways ask the other stores first", func() bool { return credentials.Suspects(credentials.Stores())[starved] })
 	d.decide("x", "proof")
 }
+
+func TestCallersKeepAwayFromAStoreWhoseArchiveIsFarBehind(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	behind, credentials := (d.leader()+1)%3, must(rpc.LoadCredentials(d.config("gateway-1")))
+	others, work := []int{(behind + 1) % 3, (behind + 2) % 3}, d.accepted("a", 20, 1)
+	suspected := func() bool { return credentials.Suspects(credentials.Stores())[behind] }
+	d.hold(behind, others...) // while Raft goes on
+	for _, i := range others {
+		d.hold(i, behind)
+	}
+	for _, f := range work {
+		must(d.client.Finish(d.ctx, f))
+	}
+	eventually(t, "gateways ask the other stores first", func() bool {
+		return suspected() && credentials.Pulse(credentials.Stores()[behind]).Prompt()
+	})
+	d.network.held.Clear()
+	eventually(t, "gateways ask it again", func() bool { return !suspected() })
+}

@@ -79,7 +79,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 func run(ctx context.Context, n *daemon.Node, log *slog.Logger) error {
 	var meter starvation.Meter
 	starved := func() bool { return meter.Starved(time.Now()) }
-	n.Credentials.TellIfStarved(starved)
+	// A store that has been cut off has its state again long before its archive, and would meanwhile keep its callers waiting too.
+	var opened atomic.Pointer[copies.Syncer]
+	n.Credentials.TellIfStarved(func() bool { return starved() || opened.Load() != nil && opened.Load().FarBehind() })
 	n.Go(func(life context.Context) {
 		meter.Watch(life, nil, func() { log.Warn("this store is short of processor time") })
 	})
@@ -117,6 +119,7 @@ func run(ctx context.Context, n *daemon.Node, log *slog.Logger) error {
 	defer s.archive.Close()
 	defer n.End()
 
+	opened.Store(s.syncer)
 	s.metrics = newMetrics(s, n.Registry)
 	serve(s.routes())
 	n.ServeProbes(func() bool { return s.member.Ready(ctx) })
