@@ -33,9 +33,6 @@ Having the store refuse calls would have been simpler, but a caller that reaches
 **So does a store whose archive is far behind.** A store that was frozen for 30 s had its state again long before its segments, and its region's callers came back to it at once. In the next 15 s the slowest 1% of reads took 1,634 ms, and of accepts 638.
 They now take 99 and 166, or 106 and 171 in a second run. A store that was killed never did that, since it copies the archive before it votes.
 
-**A recovery freezes its stores side by side.** With six stores 50 ms apart and small states, the first was chosen after 0.6 s, and not 1.4. Three restarts took 2.2 to 2.7 s, against 2.7 to 3.6.
-The model of recovery freezes in order. It also passed, once, with every second recovery in the reverse order. The starts are still made one by one, and each copy of the best log verifies that log again. We never had the 10 s of BIG4 on one machine, so that stays open.
-
 [LIM5](bugs/fixed/LIM5-open-jobs-make-each-new-job-dear.md) has the news of jobs.
 
 ## What lies in series now
@@ -57,6 +54,9 @@ That would save 30 to 50 ms of some 550, in the code that the promise of durabil
 
 - **Keeping 32 segments' IDs, and not 288.** The earlier 105 and 189 ms for a commit of 2,048 IDs match Pebble's default memory, with which `BenchmarkWindow` gives 105 and 229. With a store's own settings it gives 16 and 19.
   In `BenchmarkLanes`, the leader's `Apply` took 3.1 and 3.7 s of 30 with 288, and 3.3 and 3.9 with 32. A store with a disk under 8 GiB has less memory for its state, and lies between.
+- **Freezing a recovery's stores side by side** (BIG4) did help, and was taken back. With six stores 50 ms apart and small states, three restarts took 2.2 to 2.7 s, against 2.7 to 3.6.
+  But two tests of go-on then failed in one run. In one, the quicker recovery reached a store that had yet to hear from the best log's store, and so had to begin a second incarnation. In the other, a rival overtook a go-on after it had begun.
+  That wants more care than half a second is worth. We never had BIG4's 10 s on one machine.
 - **Clearing the vector registers before SHA-256.** The leader hashed for 2.5 and 3.2 s, against 3.0 and 2.6 without.
 - **Reading the statuses while the body is written, on PostgreSQL.** A lone segment took 253 and 254 ms, against 258 and 279, since one process's transactions take turns.
 
@@ -64,5 +64,6 @@ That would save 30 to 50 ms of some 550, in the code that the promise of durabil
 
 - A result costs the leader 36 to 45 µs in this benchmark, and 46 before. That is about one core for 27,000 a second, with two peers and no tunnels. At full size before these changes, the leader was 75% busy on four threads, half of that in the kernel.
   Here 14% goes to `Apply`, 10% to the leaves' tree, 10% to the index and 10% to preparing accepts. No one part is worth a new concept.
+- At full size with these changes, on slower machines, an accept took the leader 42 ms and a peer staged a segment in 4. So the 96 ms that a segment took there are still two round trips.
 - `Apply` is one order. A commit of 2,048 lone requests holds up the accepts behind it for 19 ms. Jobs' lines cost it next to nothing.
 - On external storage a segment still takes six round trips, and holds up the next for two. A go-on takes a header as evidence of its parent, so headers can't go ahead.

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
@@ -106,10 +104,6 @@ func (f failedStart) Unwrap() error { return f.error }
 // coordinate makes a recovery's calls, to the coordinator's own store as to any other. A store's recovery has no operator.
 func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, run recovery.Recovery, operator Operator) error {
 	frozen, histories := make([]RecoveryReply, len(stores)), make([]recovery.History, len(stores))
-	reports, err := freezeAll(ctx, dialer, stores, run.Freezes(), operator != nil)
-	if err != nil {
-		return err
-	}
 	for call := run.Call(); call.Verb != recovery.Done; call = run.Call() {
 		if i := slices.IndexFunc(frozen, func(r RecoveryReply) bool { return r.Unread != "" }); call.Begins && i >= 0 {
 			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
@@ -137,10 +131,7 @@ func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, r
 		if request.Floor.Number == request.Whole.Number { // a file beyond a gap yields to an archive with none
 			request.Floor = request.Whole
 		}
-		reply := reports[call.Store]
-		if call.Verb != recovery.Freeze {
-			reply, err = RecoveryCall.Call(ctx, dialer, stores[call.Store], request)
-		}
+		reply, err := RecoveryCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
 			if err = fmt.Errorf("%s: %w", stores[call.Store].Name, err); call.Verb == recovery.Start {
 				return failedStart{err, call.Store}
@@ -160,21 +151,6 @@ func coordinate(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, r
 		}
 	}
 	return nil
-}
-
-// freezeAll makes a recovery's first calls side by side, since each has a store verify its whole state, and none depends on another's answer.
-func freezeAll(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, calls []recovery.Call, byOperator bool) ([]*RecoveryReply, error) {
-	replies := make([]*RecoveryReply, len(stores))
-	freezing, ctx := errgroup.WithContext(ctx)
-	for _, call := range calls {
-		freezing.Go(func() (err error) {
-			if replies[call.Store], err = RecoveryCall.Call(ctx, dialer, stores[call.Store], &RecoveryRequest{Call: call, ByOperator: byOperator}); err != nil {
-				return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
-			}
-			return nil
-		})
-	}
-	return replies, freezing.Wait()
 }
 
 func namesOf(stores []cluster.Peer, some recovery.Set) string {

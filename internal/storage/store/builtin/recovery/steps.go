@@ -209,15 +209,6 @@ func (r *Recovery) Call() Call {
 	return c
 }
 
-// Freezes returns the first calls of a recovery that has made none. They may be made in any order: what the recovery goes by is that
-// every store still holds its nonce at Confirm, which comes after all of them.
-func (r Recovery) Freezes() (calls []Call) {
-	for ; r.step < r.count; r.step++ {
-		calls = append(calls, r.Call())
-	}
-	return calls
-}
-
 // mustCopy reports whether a store can't start with its own log.
 func (r *Recovery) mustCopy(store, best int) bool {
 	own := r.logs[store]
