@@ -111,3 +111,33 @@ func TestAnInLineAnswerStartsTheNextTaskAtOnce(t *testing.T) {
 		t.Error("the slice has not followed the forward pass")
 	}
 }
+
+// Bulk tasks have all the memory that the lanes share, and the first in-line batch needs more than the lane's own part.
+func TestAnInLineTaskThatFitsPassesOneThatWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	s := newQuickSim(t, 1)
+	s.kill(s.provers[1:]...)
+	only := s.provers[0]
+	only.faults = faults{}
+	s.idle(10 * time.Second)
+	s.fillWithBulkLines()
+	for len(only.jobs) == 0 || only.jobs[0].Kind != shape.Slice {
+		s.advance()
+	}
+	only.jobs[0].state.Job.Memory = only.memory
+	for _, class := range s.models[0].Classes {
+		class.Nodes[1].Memory = only.memory / 4
+	}
+	bulk := only.jobs[0]
+	large := s.submitAs(0, s.models[0], service.Live, time.Second)
+	for !large.batched {
+		s.advance()
+	}
+	small := s.submitAs(1, s.models[1], service.Live, time.Second)
+	for slices.Contains(only.jobs, bulk) && s.open[small.Key] != nil {
+		s.advance()
+	}
+	if s.open[small.Key] != nil || s.open[large.Key] == nil || large.Lane != service.InLine {
+		t.Error("the small request has waited for the bulk task, or the large request has not")
+	}
+}

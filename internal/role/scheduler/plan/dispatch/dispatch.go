@@ -48,7 +48,7 @@ type Dispatcher struct {
 	// congested says that the backlog is more than comes and goes.
 	congested  bool
 	maxPatient int // see SetLiveLoad
-	// lastStack is who was last given a stack.
+	// lastStack is who was last given an ordinary stack.
 	lastStack    *fleet.Prover
 	kept         []keptStack
 	convoyQueues map[*catalog.Version]bool // see SetConvoyQueues
@@ -85,7 +85,7 @@ type round struct {
 	least   urgency
 	patient int // how many more tasks that have time may start
 	// draining are the hosts that are being left to make room for a large task,
-	// which smaller ones would otherwise overtake for ever.
+	// which smaller ordinary tasks would otherwise overtake for ever. In-line tasks have memory of their own.
 	draining map[string]bool
 	// owing are the keepers for which some slice has been left waiting.
 	owing map[*fleet.Prover]bool
@@ -251,7 +251,7 @@ func (r *round) start(t workload.Assignment, onlyPreferred bool) bool {
 	if yields, _ := r.roomForRepeat(t.Task, best); t.Repeat() && yields != nil {
 		r.takeBack(yields)
 	}
-	if r.work.Assign(t, best); t.Kind == shape.Stack {
+	if r.work.Assign(t, best); t.Kind == shape.Stack && r.lane == service.Ordinary {
 		r.lastStack = best
 	}
 	r.updateFull()
@@ -310,7 +310,7 @@ func (r *round) choose(t workload.Assignment, extra int, preferred []*fleet.Prov
 	anySuits := fastest > 0
 	var bestWait float64
 	for _, c := range r.free {
-		if t.Memory > c.Memory || !c.HasSlot(r.lane, max(extra, r.extraSlots(t.Task, c.Prover))) || r.draining[c.Host] {
+		if t.Memory > c.Memory || !c.HasSlot(r.lane, max(extra, r.extraSlots(t.Task, c.Prover))) || r.lane == service.Ordinary && r.draining[c.Host] {
 			continue
 		}
 		if !t.Assigned() { // A slow prover that is due for a retry may still be slow, and a copy has no time to find out.
