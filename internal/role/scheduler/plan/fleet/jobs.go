@@ -85,21 +85,15 @@ func (j *Job) SetYields(now time.Time, yields bool) {
 }
 
 // unpaused lists the ordinary jobs that have a share of the cores. One that is late is taken to pause no other.
-func (p *Prover) unpaused() (jobs []*Job) {
-	var uses []duty.Use
-	for _, j := range p.lanes[service.Ordinary] {
-		if j.Late {
-			jobs = append(jobs, j)
-			continue
-		}
-		uses = append(uses, duty.Use{Takes: duty.Takes(j.Memory, false), Yields: j.Yields})
+func (p *Prover) unpaused() []*Job {
+	computing := slices.DeleteFunc(slices.Clone(p.lanes[service.Ordinary]), func(j *Job) bool { return j.Late })
+	uses := make([]duty.Use, len(computing))
+	for i, j := range computing {
+		uses[i] = duty.Use{Takes: duty.Takes(j.Memory, j.Narrow), Yields: j.Yields}
 	}
-	for i, j := range slices.DeleteFunc(slices.Clone(p.lanes[service.Ordinary]), func(j *Job) bool { return j.Late }) {
-		if !duty.Paused(uses, i, duty.Width(p.slots)) {
-			jobs = append(jobs, j)
-		}
-	}
-	return jobs
+	return slices.DeleteFunc(slices.Clone(p.lanes[service.Ordinary]), func(j *Job) bool {
+		return !j.Late && duty.Paused(uses, slices.Index(computing, j), duty.Width(p.slots))
+	})
 }
 
 // Jobs lists a prover's jobs, oldest first. The caller must not change or keep the list.
