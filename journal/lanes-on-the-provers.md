@@ -17,6 +17,8 @@ An in-line task goes where it would end soonest: another in-line task there coun
 | The near prover with the fewest in-line tasks, and then the fewest others | Not built as such. The 60M model's in-line slices are ten times as long as a small model's, and provers may differ in speed. Time says the same among equals, and needs no exception for those |
 | Pause all else for an in-line task | Not built. The prover narrows other work and never stops it, so no rule against starving is needed |
 | Keep other work off some near provers | Not built. At 2.7 times the peak the in-line p99 is 0.85 s, and 0.88 alone, so the simulator shows nothing to gain. Each kept prover would cost up to 4% of the throughput |
+| Expect a prover's recent in-line load to go on | Long slices then went abroad. The 60M model's p99 at the peak rose from 2.15 to 2.5 s to 2.6 to 2.8, for four seeds on slower provers. Undone |
+| Send in-line slices where their keys are hashed | No gain in the first 20 s over eight seeds, since provers pass each other their memos. Undone |
 | No bound on the tasks that have time | 88 and 86% busy against 85 and 86%, and the planner's own time doubled. The bound stays |
 
 An in-line answer now starts only the in-line round, and does not wait for a burst of events to end. At 2.7 times the peak that round takes 7 µs at the median, and the whole dispatch 88. The ordinary round is bounded by `MaxProofs`, as before.
@@ -59,6 +61,13 @@ With placement and these together, the simulated provers are 88% busy at 2.7 tim
 - **No retries with in-line tasks.** Provers that die lose their last tasks to copies, and come back seeming twenty times too slow. With only in-line work they never got a task again, and the p90 stayed at 1.7 s.
 - **Raising the variance for a retry.** One good task then left a prover half slow. It now starts from the quartile.
 
+## On real processes
+
+At full size, with most of these changes and the other parts of the lanes, the least busy prover was 10% busy at the peak, where it had been 1%. At 2.7 times the peak it was 66% and had been 26%, and the mean rose from 76 to 81%. Stragglers fell from 424 to 305.
+Those machines were a generation older, and gave only 14,000 to 15,000 results a second, so **that run does not show 18,000**.
+
+On four shared cores, 100 in-line calls a second to two provers ran in turn before and after. The p99 was 0.91, 0.91 and 1.00 s before, and 0.91, 0.93 and 0.93 after. A result cost 22, 18 and 18 core-ms, and then 20, 18 and 14. With no fault, 0, 0 and 3 tasks were copied, and then 3, 4 and 2.
+
 ## Deleted rules
 
 `pairDelay`, `mostExtraSlots`, `isLargeMember`, `isOfLargeMember`, `keepsStacksHome`, the bulk exemption and the yielding for in-line tasks went with the lanes. Without `waitsForHome`, a tenth of the in-line work went abroad from two near provers whose slots were full. With four times the slots, and not twice, 3% does, and other live work waits 3.75 s at the median where it waited 4.0.
@@ -73,4 +82,5 @@ The first was a bug: a cancelled job's lines waited for the next refresh, and co
 
 - **A prover of 8 threads has two bulk tasks.** If a task keeps three cores busy and not four, the simulated provers are 73% busy. More tasks gave 74%, and we did not find out why. The real provers that were judged rightly were 82 to 88% busy.
 - **A prover's speed, a version's cost and the fleet's factor are estimated with no covariances**, so the first seconds still mix them up.
+- **The 60M model's first 20 s at full size** have a p99 of 3.5 s, against 1.7 later. The simulator's are hardly worse than its later ones, so we have not found the cause.
 - **Results take 15 s to reach their rate**, which is how long a bulk batch takes to fill and be proved.
