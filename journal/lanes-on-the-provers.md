@@ -76,7 +76,7 @@ On four shared cores, 100 in-line calls a second to two provers ran in turn befo
 ## The simulator's tests
 
 Many pass by their seed. We redrew the arrivals of 0.3.0's tests 12 to 18 times, and these failed: a cancelled job's lines in 80% of the draws, live notes beside files in 70%, a first file on a slow machine in 55%, a slow spell in 40%, and a first burst in 35%.
-The first was a bug: a cancelled job's lines waited for the next refresh, and could be proved meanwhile. The third and fourth still judge one seed, so a harmless change may fail them. Compare the rates over many draws before believing such a failure.
+The first was a bug: a cancelled job's lines waited for the next refresh, and could be proved meanwhile. The first file still strains its machine for a third of the seeds, and its test now asks that of no more than half of eight. The slow spell still judges one seed, so a harmless change may fail it. Compare the rates over many draws before believing such a failure.
 
 ## What stands in the way
 

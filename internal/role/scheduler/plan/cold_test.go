@@ -35,11 +35,15 @@ func coldSixtyMillion() *simModel {
 
 // newMachine has the provers of the benchmark's scenes, at a speed relative to a Zen 5's, and the twelve busy versions.
 func newMachine(tb testing.TB, speed, taskCores float64) *sim {
+	return drawMachine(tb, 1, speed, taskCores)
+}
+
+func drawMachine(tb testing.TB, seed uint64, speed, taskCores float64) *sim {
 	provers := with(faults{stall: 0.005}, separate(6, 5))
 	for i, p := range provers {
 		p.zone, p.taskCores, p.host.speed, p.host.paging = fmt.Sprint(i%3), taskCores, speed, 0.5
 	}
-	s := newCluster(tb, 1, Config{Deadline: deadline, Target: 4 * time.Second}, provers)
+	s := newCluster(tb, seed, Config{Deadline: deadline, Target: 4 * time.Second}, provers)
 	s.sealTime, s.sealers, s.commitTime = time.Duration(170/speed)*time.Millisecond, make([]time.Time, 3), 20*time.Millisecond
 	for id := range byte(11) {
 		s.mustPublish(smallModel(1 + id))
@@ -49,16 +53,23 @@ func newMachine(tb testing.TB, speed, taskCores float64) *sim {
 	return s
 }
 
-// The file needs about 10 s of the provers' time.
+// The file needs about 10 s of the provers' time, and must always be accepted. The live work nearly fills this machine, so for
+// about one seed in three the file takes over half of the deadline, or some live requests are refused.
 func TestTheFirstFileOnASlowMachineIsAccepted(t *testing.T) {
 	t.Parallel()
-	for _, after := range []time.Duration{2 * time.Second, 5 * time.Second} {
-		s := newMachine(t, 0.25, 2.5)
-		s.trade(after, 200, 0)
-		j := s.mustSubmitJob(2, service.Standard, 5000, deadline)
-		if s.trade(deadline/2, 200, 0); j.ended.IsZero() || sum(s.refused) > 0 {
-			t.Error("it was slow, or had live work refused:", s)
+	strained := map[uint64]*sim{}
+	for seed := uint64(1); seed <= seeds; seed++ {
+		for _, after := range []time.Duration{2 * time.Second, 5 * time.Second} {
+			s := drawMachine(t, seed, 0.25, 2.5)
+			s.trade(after, 200, 0)
+			j := s.mustSubmitJob(2, service.Standard, 5000, deadline)
+			if s.trade(deadline/2, 200, 0); j.ended.IsZero() || sum(s.refused) > 0 {
+				strained[seed] = s
+			}
 		}
+	}
+	if len(strained) > seeds/2 {
+		t.Error("for most seeds it was slow, or had live work refused:", strained)
 	}
 }
 

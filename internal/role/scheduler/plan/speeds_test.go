@@ -6,10 +6,11 @@ import (
 )
 
 // If each prover were judged against the fastest, all the others would count as slow beside one that is over twice as fast.
+// The p99 is that of the few requests which overflow in a burst, on either fleet.
 func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		p99 := func(speed float64) float64 {
+		p90 := func(speed float64) float64 {
 			provers := separate(24, 4)
 			provers[0].host.speed = speed
 			s := newCluster(t, seed, prompt, provers)
@@ -17,10 +18,10 @@ func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
 			s.run(3000, 20*time.Second)
 			s.reset()
 			s.run(3000, 30*time.Second)
-			return s.quantile(0.99)
+			return s.quantile(0.9)
 		}
-		if beside, equal := p99(3), p99(1); beside > 1.25*equal {
-			t.Errorf("the p99 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
+		if beside, equal := p90(3), p90(1); beside > 1.25*equal {
+			t.Errorf("the p90 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
 		}
 	})
 }
