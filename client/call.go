@@ -37,6 +37,8 @@ type call struct {
 	unheld string
 	// hasNews, if not nil, tells such news from the empty answer that a crowded gateway gives at once.
 	hasNews func(*answer) bool
+	// arriving, if not nil, is called when an answer begins, and done when that has ended.
+	arriving func() (done func())
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
 	// upload says that the body is long, and that the gateway may read it slowly. So it gets a connection of its own:

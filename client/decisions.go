@@ -80,7 +80,8 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int, u
 	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?card=omit&inclusion=%t&wait=%.0f", c.log != nil, hold.Seconds())
 	a, err := c.call(ctx, call{
 		method: http.MethodPost, path: path, unheld: "/v1/receipts?card=omit&wait=0", about: about, body: body, extraTime: hold,
-		turn: turn, until: until, optional: true, allSegments: true, hasNews: func(a *answer) bool { return bytes.Contains(a.body, []byte(`"id"`)) },
+		turn: turn, until: until, optional: true, allSegments: true,
+		arriving: c.seals.expect, hasNews: func(a *answer) bool { return bytes.Contains(a.body, []byte(`"id"`)) },
 	})
 	if err != nil {
 		return reply, err

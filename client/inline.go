@@ -76,9 +76,8 @@ func (c *Client) leadInLine(tenant *tenantPolls, p *inLinePoll) {
 	}
 	ps.mu.Unlock()
 
-	// The gateway ends the wait. The context's limit is for a gateway that does not.
-	ctx, cancel := context.WithTimeout(service.WithLane(context.Background(), service.InLine), 3*inLineTime)
-	defer cancel()
+	// The gateway ends the wait. No limit cuts an answer off, since that may have a seal for which others wait too.
+	ctx := service.WithLane(context.Background(), service.InLine)
 	for until := time.Now().Add(inLineTime); len(p.members) > 0 && time.Now().Before(until); {
 		reply, err := c.askTogether(ctx, api.Wanted{After: p.after, IDs: slices.Collect(maps.Keys(p.members))}, 0, until)
 		if err != nil {

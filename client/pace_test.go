@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -260,6 +261,47 @@ func TestAClientWithNoLiveWorkOpensNoConnectionForItsProbes(t *testing.T) {
 		}
 		if c.call(t.Context(), call{method: http.MethodGet, path: "/v1/models"}); c.gateways.all[0].promptAt.Load() == 0 {
 			t.Error("it made no probe")
+		}
+	})
+}
+
+func TestASealThatIsOnItsWayOverAThinLinkIsNotAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		seal := make([]byte, 180<<10)
+		hash := receipt.Share(seal).Sum()
+		var calls atomic.Int32
+		c := reach(t, &remote{bitsPerSecond: 100_000, handler: func(w http.ResponseWriter, _ *http.Request) {
+			calls.Add(1)
+			json.NewEncoder(w).Encode(api.Decisions{Outcomes: []api.Decision{{ID: "a", Proof: &hash, Seal: seal}}})
+		}})
+		carrier := c.joinInLine(Submission{ID: "a"})
+		time.Sleep(2 * time.Second)
+		c.verify(t.Context(), Submission{ID: "b", version: &version{card: new(receipt.Card), start: receipt.Share(nil)}}, nil, hash, news{decision: &api.Decision{SealSent: true}})
+		if n := <-carrier; n.decision == nil || calls.Load() != 1 {
+			t.Errorf("it took %d calls, and the first brought %v", calls.Load(), n.err)
+		}
+	})
+}
+
+// What a gateway can send before the client has read any of it, is what the client can get in one round trip.
+func TestFortySealsMayBeOnTheirWayAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var written atomic.Int32
+		c := reach(t, &remote{bitsPerSecond: 1e9, handler: func(w http.ResponseWriter, r *http.Request) {
+			answerOf(240<<10)(w, r)
+			written.Add(1)
+		}})
+		for range 40 {
+			go func() {
+				if response, err := c.gateways.all[0].others[service.InLine].Get(c.gateways.all[0].url); err == nil {
+					<-t.Context().Done()
+					response.Body.Close()
+				}
+			}()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if time.Sleep(time.Second); written.Load() != 40 {
+			t.Errorf("only %d were sent", written.Load())
 		}
 	})
 }

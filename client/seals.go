@@ -11,7 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// sentSealTime is how long a result waits for a seal that its gateway has put in another answer. That answer may have been cut off.
+// sentSealTime is how long a result waits for the other answer, in which its gateway has put its seal, to begin. That one may have been cut off.
 const sentSealTime = 250 * time.Millisecond
 
 // seals keeps the latest seals by their hashes. It is safe for concurrent use.
@@ -21,10 +21,37 @@ type seals struct {
 	mu sync.Mutex
 	// received is closed and replaced whenever an answer has brought a seal.
 	received chan struct{}
+	// arriving has the times at which the unfinished answers to polls began.
+	arriving map[*time.Time]bool
 }
 
 func newSeals() *seals {
-	return &seals{Cache: cache.New[receipt.Digest, *receipt.Shared](32<<20, 0), received: make(chan struct{})}
+	return &seals{Cache: cache.New[receipt.Digest, *receipt.Shared](32<<20, 0), received: make(chan struct{}), arriving: map[*time.Time]bool{}}
+}
+
+// expect notes that an answer has begun, which may have a seal.
+func (s *seals) expect() (done func()) {
+	began := new(time.Now())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.arriving[began] = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.arriving, began)
+	}
+}
+
+// expectsFrom reports whether an answer that had begun by some time is unfinished.
+func (s *seals) expectsFrom(by time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for began := range s.arriving {
+		if began.Before(by) {
+			return true
+		}
+	}
+	return false
 }
 
 // receive keeps a seal that came in an answer.
@@ -39,8 +66,9 @@ func (s *seals) receive(proof []byte) {
 	s.received = make(chan struct{})
 }
 
-// await waits for a seal that is on its way in another answer, but only for sentSealTime.
+// await waits for a seal that is on its way in another answer. On a full link that takes long, and a second download would make it longer.
 func (s *seals) await(ctx context.Context, hash receipt.Digest) {
+	begunBy := time.Now().Add(sentSealTime)
 	for overdue := time.After(sentSealTime); ; {
 		s.mu.Lock()
 		received := s.received
@@ -51,7 +79,10 @@ func (s *seals) await(ctx context.Context, hash receipt.Digest) {
 		select {
 		case <-received:
 		case <-overdue:
-			return
+			if !s.expectsFrom(begunBy) {
+				return
+			}
+			overdue = time.After(sentSealTime)
 		case <-ctx.Done():
 			return
 		}
