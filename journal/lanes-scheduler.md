@@ -36,6 +36,14 @@ These have tests of their structure, and were not timed by themselves:
 - An ordinary seal pauses for in-line seals, and a compilation for any seal, for at most twice the time that it has computed. A compilation used to pause for up to 250 ms at every step. It now goes to a far sealer, and is still skipped for a version that is published.
 - A scheduler that uses half of its threads is busy and not starved, and keeps its office. A starved standby does not take over from a starved scheduler.
 
+## On 45 machines, with the lanes
+
+At the peak, a scheduler with a sixth of its time found itself starved after 3.9 s, and its successor served after 6.0. **In-line p99 was 9.2, 8.2 and 2.4 s in the next three periods of 5 s, so the limit of 2 s after 5 is missed there.** The successor's own log was not kept.
+Its predecessor's ticks were 3.3 s apart, and the meter took such a wait for the lock as one pause, which counts for a second. A wait for the lock now counts in full, which should save up to 1.3 s.
+
+In the peak's first 20 s the slowest 1% took 0.9 s to reach the planner, while the scheduler's host held it back for a fifth of the run. The loop that follows the stores then took the lock four times for a page, and now takes it once. That this was the cause is a guess.
+Neither change was measured there.
+
 ## What failed
 
 - **Listing the open requests in eight stretches at once.** A new term's listing of 62,000 took 0.32 to 0.56 s, against 0.45 to 0.72. That was too little for a second kind of cursor, and was not committed.

@@ -54,8 +54,10 @@ func TestAStarvedSchedulerGivesWay(t *testing.T) {
 func TestNoOfficePassesBetweenStarvedSchedulers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
+	holder := r.candidates["scheduler-1"]
+	r.eventually("its record counts the gateway", func() bool { return must(r.store.Elect(t.Context(), store.ElectRequest{})).Reach == holder.Reach() })
 	r.startCandidate("scheduler-2")
-	holder, standby := r.candidates["scheduler-1"], r.candidates["scheduler-2"]
+	standby := r.candidates["scheduler-2"]
 	standby.Starve()
 	holder.Starve()
 	r.eventually("they have the same reach", func() bool { return standby.Reach() == holder.Reach() })

@@ -21,39 +21,50 @@ const maxUnheard = 256
 // The queues and the batches know work only by its key, so a new term must start from what is open now.
 var errBehind = errors.New("it has fallen so far behind the stores that an ID has expired and been used again")
 
-// hearRequests takes what a change says of lone requests. Only the goroutine that follows the stores may call it.
-func (t *term) hearRequests(change store.Change) {
+// hearRequests takes what a change says of lone requests, and returns how many are then open. Only the goroutine that follows the
+// stores may call it. That goroutine hears nothing more meanwhile, so a change of the usual size takes only one step.
+func (t *term) hearRequests(change store.Change) (open int) {
 	agreed, ok := t.agreedTime()
 	if !ok {
-		return
+		return 0
 	}
-	dated := time.Now()
+	dated, accepted := time.Now(), change.Accepted
 	var decided []queue.Key
 	if change.Reset {
-		decided = t.unlisted(change.Accepted)
+		decided = t.unlisted(accepted)
 	}
-	inSteps(t.stepInLine, change.Accepted, requestsPerStep, func(p *plan.Planner, now time.Time, accepted []store.Request) {
-		for _, r := range accepted {
-			t.accept(p, now, agreed.Add(now.Sub(dated)), r)
-		}
-	})
 	for _, key := range change.Decided {
 		decided = append(decided, planKey(key))
 	}
-	inSteps(t.stepInLine, decided, requestsPerStep, func(p *plan.Planner, now time.Time, keys []queue.Key) {
-		for _, key := range keys {
-			if r := t.requests[key]; r != nil {
-				t.metrics.requestSeconds.WithLabelValues(r.Class.String()).Observe(agreed.Sub(r.Accepted).Seconds())
+	for more := true; more; more = len(accepted)+len(decided) > 0 {
+		t.stepInLine(func(p *plan.Planner, now time.Time) {
+			agreed, n := agreed.Add(now.Sub(dated)), min(len(accepted), requestsPerStep)
+			for _, r := range accepted[:n] {
+				t.accept(p, now, agreed, r)
 			}
-			delete(t.requests, key)
-		}
-		p.Decide(now, keys...)
-	})
-	if !change.AsOf.IsZero() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.answered = time.Now()
+			if accepted = accepted[n:]; len(accepted) == 0 && len(decided) > 0 {
+				n = min(len(decided), requestsPerStep)
+				t.decided(p, now, agreed, decided[:n])
+				decided = decided[n:]
+			}
+			if !change.AsOf.IsZero() {
+				t.answered = now
+			}
+			open = len(t.requests) - t.feeder.lines
+		})
 	}
+	return open
+}
+
+// decided forgets some lone requests, which have their outcomes. It needs the term's lock.
+func (t *term) decided(p *plan.Planner, now, agreed time.Time, keys []queue.Key) {
+	for _, key := range keys {
+		if r := t.requests[key]; r != nil {
+			t.metrics.requestSeconds.WithLabelValues(r.Class.String()).Observe(agreed.Sub(r.Accepted).Seconds())
+		}
+		delete(t.requests, key)
+	}
+	p.Decide(now, keys...)
 }
 
 // unlisted returns the lone requests that the term takes to be open, and that a listing lacks.

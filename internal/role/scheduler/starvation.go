@@ -28,11 +28,32 @@ func (c *Candidate) watchStarvation(ctx context.Context) {
 			t.stepInLine(func(*plan.Planner, time.Time) {})
 		}
 	}
-	go c.starvation.Watch(ctx, takeLock, func() { c.Log.Warn("this scheduler is short of processor time") })
+	go c.starvation.Watch(ctx, impatiently(takeLock), func() { c.Log.Warn("this scheduler is short of processor time") })
 	go c.watchBusy(ctx)
 	for process.Sleep(ctx, urgeEvery) {
 		if c.Leads() && c.givesWay() {
 			go c.hurryRivals(ctx)
+		}
+	}
+}
+
+// impatiently returns a probe that waits for f for at most longestProbe, and goes on waiting for it when it is next called. The
+// meter takes one long wait for a pause of the whole process. But a starved scheduler's lock may stay taken for seconds while it runs.
+func impatiently(f func()) (probe func()) {
+	const longestProbe = 250 * time.Millisecond
+	var done chan struct{}
+	return func() {
+		if done == nil {
+			done = make(chan struct{})
+			go func(done chan struct{}) {
+				defer close(done)
+				f()
+			}(done)
+		}
+		select {
+		case <-done:
+			done = nil
+		case <-time.After(longestProbe):
 		}
 	}
 }

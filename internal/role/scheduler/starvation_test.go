@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/starvation"
 )
 
 func TestASchedulerThatIsOnlyBusyDoesNotGiveWay(t *testing.T) {
@@ -28,6 +30,19 @@ func TestASchedulerThatIsOnlyBusyDoesNotGiveWay(t *testing.T) {
 		hasProcessors.Store(false)
 		if time.Sleep(11 * time.Second); !c.givesWay() {
 			t.Error("it keeps its office while it gets no processor")
+		}
+	})
+}
+
+func TestALockThatStaysTakenIsStarvation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter starvation.Meter
+		go meter.Watch(t.Context(), impatiently(func() { <-t.Context().Done() }), func() {})
+		if time.Sleep(time.Second + time.Millisecond); meter.Starved(time.Now()) {
+			t.Error("a second is enough")
+		}
+		if time.Sleep(2 * time.Second); !meter.Starved(time.Now()) {
+			t.Error("three seconds are not enough")
 		}
 	})
 }

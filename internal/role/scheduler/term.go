@@ -168,9 +168,9 @@ func (t *term) run() error {
 				}
 				return
 			}
-			t.hearRequests(change)
+			lone := t.hearRequests(change)
 			unheard <- store.Change{Reset: change.Reset, Jobs: change.Jobs, AsOf: change.AsOf}
-			if lone := t.countLone(); tally.diverged(time.Now(), lone, change.Open) {
+			if tally.diverged(time.Now(), lone, change.Open) {
 				t.Log.Error("lost count of the open requests, and will list them again", "known", lone, "stored", change.Open)
 				t.metrics.relistings.Inc()
 				listAgain()
@@ -182,12 +182,6 @@ func (t *term) run() error {
 		listAgain()
 	}
 	return context.Cause(t.ctx)
-}
-
-func (t *term) countLone() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.requests) - t.feeder.lines
 }
 
 // withdraw stops showing the term, unless a later term is shown already.
