@@ -48,6 +48,8 @@ type call struct {
 	sharing bool
 	// uploadWeight is what the submission holds of maxUploading.
 	uploadWeight int64
+	// unraced says that a race has cut one attempt short, and that no other attempt may be.
+	unraced bool
 	// turn counts the times that the same call has been answered with no news. Each turn begins at the next
 	// gateway, so that none can hold an outcome back.
 	turn int

@@ -11,8 +11,8 @@
 //
 //   - A gateway that has failed is asked last, until a submission shows that it works again. Each time that a wait
 //     ends in "pending", the next goes to another gateway.
-//   - So is one that says that it is short of processor time. A live call that is overdue is made at a second gateway too,
-//     and a gateway that loses that race by far has failed.
+//   - A gateway that says that it is short of processor time is asked after the others. A live call that is overdue is made
+//     at a second gateway too. If the first loses that race by far, live calls leave it for ten seconds.
 //   - A refusal, a failure or an answer that does not verify stands only once the other gateways have been asked. A 401,
 //     an answer that does not verify, and a refusal of an accepted request also wait for those that are down.
 //   - A proxy's own page counts as a failed gateway. If it is a 429, or the proxy passes other calls on, it counts as

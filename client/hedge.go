@@ -3,9 +3,10 @@ package client
 // Suppose that the near gateway has a sixth of the processor time that its load needs. It still answers every probe, and every call in
 // the end, so it is neither silent nor failed. Its calls' times alone don't convict it either, since stores that stall make every
 // gateway slow. Only a race can tell. So an overdue call of the in-line lane is made at a second gateway too. If the second answers, and
-// the first still has not after graceTime, the first counts as failed, and its other calls move.
+// the first still has not after graceTime, the first is outrun: that lane's calls leave it for outrunTime.
 //
-// Each gateway has one call in such a race at a time, so a slow cluster gets no more load from it.
+// Each gateway has one call in such a race at a time, so a slow cluster gets no more load from it. A liar can win any race. So a
+// gateway that is outrun has not failed, and no refusal or false answer stands until that gateway has been asked again, with no race.
 
 import (
 	"context"
@@ -23,7 +24,8 @@ const (
 	// heldOverdueTime is for a wait, which lasts until its result has been proved.
 	heldOverdueTime = time.Second
 	// graceTime outlasts a busy host's usual pauses, since a region's whole load moves when its gateway loses a race.
-	graceTime = 400 * time.Millisecond
+	graceTime  = 400 * time.Millisecond
+	outrunTime = 10 * time.Second
 )
 
 var errOutrun = errors.New("another gateway answered the same call far sooner")
@@ -39,7 +41,7 @@ type attempt struct {
 // has an answer. inDoubt says that the rival may have acted on the call, whatever the first gateway said.
 func (gs *gateways) hedge(ctx context.Context, g *gateway, c call) (_ attempt, inDoubt bool) {
 	first := attempt{by: g}
-	if service.LaneOf(ctx) != service.InLine || len(gs.all) == 1 || len(c.body) > progressBytes {
+	if !c.mayRace() || len(gs.all) == 1 {
 		first.answer, first.err = gs.tryPastProxy(ctx, g, c)
 		return first, false
 	}
@@ -60,9 +62,9 @@ func (gs *gateways) hedge(ctx context.Context, g *gateway, c call) (_ attempt, i
 			second.err = errPending
 		}
 		if rivals <- second; second.err == nil && process.Sleep(firstRunning, graceTime) {
-			g.fail()
+			g.outrunAt.Store(time.Now().UnixNano())
 			endFirst(errOutrun)
-			gs.silence.endAttemptsAt(g)
+			gs.silence.endAttemptsAt(g, errOutrun)
 		}
 	})
 	first.answer, first.err = gs.tryPastProxy(firstRunning, g, c)
@@ -74,6 +76,11 @@ func (gs *gateways) hedge(ctx context.Context, g *gateway, c call) (_ attempt, i
 		return second, false
 	}
 	return first, sent.Load() && c.judge(second.err) == failed && !neverSent(second.err)
+}
+
+// mayRace is false of a long body, which would take the uplink twice.
+func (c call) mayRace() bool {
+	return c.lane == service.InLine && !c.unraced && len(c.body) <= progressBytes
 }
 
 func (c call) overdueAfter() time.Duration {

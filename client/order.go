@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 // probe picks a gateway whose exclusion has run out, if c is a submission, and renews that for all other calls.
@@ -24,6 +26,8 @@ func (gs *gateways) probe(c call) (_ *gateway, at int64) {
 const (
 	isFar = 1 << iota
 	isStarved
+	// isOutrun is for the in-line lane.
+	isOutrun
 	// isCrowded is for a submission that would wait for its tenant's window. It is also for a gateway that holds its whole share of
 	// maxUploading, so that one which stops answering can't take up the others' shares.
 	isCrowded
@@ -43,6 +47,7 @@ func (gs *gateways) drawbacks(g *gateway, c call) (sum int) {
 	}
 	add(isFar, time.Now().UnixNano() < g.farUntil.Load())
 	add(isStarved, g.starved.Load())
+	add(isOutrun, c.lane == service.InLine && time.Since(time.Unix(0, g.outrunAt.Load())) < outrunTime)
 	add(hasFailed, g.failedAt.Load() != 0)
 	if c.submission {
 		add(isCrowded, g.uploading.Load() >= maxUploading/int64(len(gs.all)) || g.submitting.full(sender{c.token, c.lane}))

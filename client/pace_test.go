@@ -143,8 +143,8 @@ func TestAnOverdueWaitIsLeftOnlyForNews(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := probing(t, &counted{answer: after(2*time.Second, news)}, &counted{answer: after(0, rivals)})
 			reply, err := c.askTogether(inLine(t), api.Wanted{IDs: []string{"a"}}, 0, time.Now().Add(inLineTime))
-			if failed := c.gateways.all[0].failedAt.Load() != 0; err != nil || len(reply.Outcomes) != 1 || failed != left {
-				t.Errorf("beside %s the near gateway has failed: %t, and the client has %v, %v", rivals, failed, reply.Outcomes, err)
+			if outrun := c.gateways.all[0].outrunAt.Load() != 0; err != nil || len(reply.Outcomes) != 1 || outrun != left {
+				t.Errorf("beside %s the near gateway is outrun: %t, and the client has %v, %v", rivals, outrun, reply.Outcomes, err)
 			}
 		})
 	}
@@ -304,4 +304,25 @@ func TestFortySealsMayBeOnTheirWayAtOnce(t *testing.T) {
 			t.Errorf("only %d were sent", written.Load())
 		}
 	})
+}
+
+// The far gateway lies at once, and so wins the race against an honest one that is slow.
+func TestNoLieStandsBecauseItWonARace(t *testing.T) {
+	for _, verdict := range []error{ErrUnverified, ErrOtherVersion} {
+		synctest.Test(t, func(t *testing.T) {
+			c := probing(t, &counted{answer: after(2*time.Second, "true")}, &counted{answer: after(0, "false")})
+			var calling sync.WaitGroup
+			for range 3 { // the first of which is raced, while the others are only moved
+				calling.Go(func() {
+					if _, err := c.call(inLine(t), call{method: http.MethodGet, path: "/v1/models", check: func(a *answer) error {
+						return map[string]error{"false": verdict}[string(a.body)]
+					}}); err != nil {
+						t.Error(err)
+					}
+				})
+				time.Sleep(70 * time.Millisecond)
+			}
+			calling.Wait()
+		})
+	}
 }

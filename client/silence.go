@@ -42,13 +42,18 @@ type silence struct {
 	inLineAt atomic.Int64
 
 	mu   sync.Mutex
-	open map[*watchdog]*gateway
+	open map[*watchdog]guarded
 	// stop ends the probes. Those run only while an attempt is open, so an idle client sends nothing and has no goroutine.
 	stop context.CancelFunc
 }
 
+type guarded struct {
+	at      *gateway
+	mayRace bool
+}
+
 func newSilence(all []*gateway, link *linkGauge) *silence {
-	s := &silence{all: all, link: link, open: map[*watchdog]*gateway{}}
+	s := &silence{all: all, link: link, open: map[*watchdog]guarded{}}
 	s.surveyed = sync.OnceValue(func() <-chan struct{} {
 		done := make(chan struct{})
 		go s.survey(done)
@@ -97,7 +102,7 @@ func (s *silence) guard(g *gateway, c call, attempt *watchdog) (done func()) {
 		ctx, s.stop = context.WithCancel(context.Background())
 		go s.watch(ctx)
 	}
-	s.open[attempt] = g
+	s.open[attempt] = guarded{g, c.mayRace()}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -131,7 +136,7 @@ func (s *silence) watch(ctx context.Context) {
 		for i, suspect := range pulse.Suspects(pulses) {
 			// A probe waits behind the long answers on its connection, and on a thin link behind all answers.
 			if sending := time.Since(receivedAt[i]) < pulse.MinLimit; suspect && !sending && !s.link.thin() {
-				s.endAttemptsAt(s.all[i])
+				s.endAttemptsAt(s.all[i], errSilent)
 			}
 		}
 	}
@@ -168,12 +173,13 @@ func (s *silence) markFar(near []bool, until int64) {
 	}
 }
 
-func (s *silence) endAttemptsAt(g *gateway) {
+// endAttemptsAt takes errSilent or errOutrun.
+func (s *silence) endAttemptsAt(g *gateway, cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for attempt, at := range s.open {
-		if at == g {
-			attempt.cancel(errSilent)
+	for attempt, open := range s.open {
+		if open.at == g && (cause == errSilent || open.mayRace) {
+			attempt.cancel(cause)
 		}
 	}
 }

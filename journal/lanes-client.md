@@ -61,6 +61,7 @@ At full size, with the gateways' changes too, the time from the commit to the ve
 - **Ranking gateways by their calls' mean times.** Stores that stall make the gateway in use look slow, and an unused gateway has no times. A race compares one call at two gateways. We built only that.
 - **The first form of the one round trip, with a window of 2 MiB.** It passed every test, and failed LIM2's run at 2.9 seals a second: 22 to 28 s. The connection's window was full. Results then asked again for seals that were on their way, and a time limit cut off the polls that carried them.
   Side by side, a window of 16 MiB had a median of 7.1 s where 2 MiB had 7 to 20. A result now also waits for an answer that has begun.
+- **Counting a gateway that lost a race as failed.** That reused the rule by which a failed gateway is tried again. But a liar wins any race, and its false answer then stood without the honest gateway's. `TestNoLieStandsBecauseItWonARace` shows that.
 - **Fetching the card while `submit` sends.** For 100 claims it gained 117 ms at 50 ms, and lost 80 near the gateway, which is within the noise. It was not committed.
 
 ## What stands in the way

@@ -6,8 +6,8 @@
 
 **Cause.** A gateway is near by its quickest probe. Only submissions spill over to the far ones.
 
-**Fix.** A live call that is overdue is made at a second gateway too. If only the second answers, the first counts as failed, and its calls move. A gateway whose pulse says that it is starved is asked after the others. [The design](../../lanes-client.md) has the figures.
+**Fix.** A live call that is overdue is made at a second gateway too. If only the second answers, live calls leave the first. A gateway whose pulse says that it is starved is asked after the others. [The design](../../lanes-client.md) has the figures.
 
 **Test.** `TestAClientLeavesAStarvedGateway`, `TestAGatewayIsAskedLaterOnlyWhileItSaysThatItIsStarved` and `TestAnOverdueWaitIsLeftOnlyForNews`.
 
-**Cost.** One copy of a call at a time for each gateway. A gateway that loses a race gets none of that client's submissions for 3 s.
+**Cost.** One copy of a call at a time for each gateway. A gateway that loses a race is asked later for that client's live calls, for 10 s.
