@@ -29,7 +29,7 @@ The limit is half a round trip, the commit and the seal's verification. Next to 
 
 **Windows by tenant and lane.** In LIM3's run no live call is refused, against 61%.
 
-**A race, and the pulse's word.** The near gateway ran for 2% of the time, under 300 calls a second. In each five seconds of the fault, p99 was 0.9 to 1.2 s, against 5 to 19 s. The two signs were not timed apart.
+**A race, and the pulse's word.** The near gateway ran for 2% of the time, under 300 calls a second. In each five seconds of the fault, p99 was 0.9 to 1.7 s in two runs, against 5 to 19 s. The two signs were not timed apart.
 
 **A survey, and no last call.** A process that sends one live request first probes all gateways. `submit` also learns that there is no witness while it waits. With gateways 2, 50 and 70 ms away, the medians of 15 and 5 calls were:
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAClientKeepsUpWithTheSealsOfADistantGateway`, `TestAnInLineResultNeedsNoCallAfterItsPoll` and `TestAClientThatIsBehindSendsOnlyLiveRequests`.
 
-**Cost.** A seal in a poll's answer is in base64, and so a third larger.
+**Cost.** A seal in a poll's answer is in base64, and so a third larger. A connection may hold 16 MiB of unread answers, where it held 2.
