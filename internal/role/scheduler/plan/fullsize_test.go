@@ -15,7 +15,7 @@ type fullSize struct {
 	large *simModel
 	// owed are the lines of each class that have not made up a job yet.
 	owed [service.Classes]float64
-	// busy counts the refused requests of each class, and ordinary the calls to small models that were not in line.
+	// busy counts the refused requests of each class, and ordinary the live ones that were not in line.
 	busy     [service.Classes]int
 	ordinary int
 	// perFive has the results in each five seconds.
@@ -57,7 +57,7 @@ func (s *fullSize) offer(d time.Duration, m mix, within time.Duration) {
 		for range s.arrivals(rate) {
 			if r := s.submitAs(s.anyOf(allTenants), model(), class, within); r == nil {
 				s.busy[class]++
-			} else if r.Model != s.large.digest && r.Lane != service.InLine {
+			} else if class == service.Live && r.Lane != service.InLine {
 				s.ordinary++
 			}
 		}
@@ -137,6 +137,19 @@ func TestAColdClusterHasRoomInLineForTenThousandCallsASecond(t *testing.T) {
 	everySeed(t, func(t *testing.T, seed uint64) {
 		s := newFullSize(t, seed)
 		if s.offer(8*time.Second, mix{calls: 10_000}, time.Second); s.busy[service.Live]+s.ordinary > 0 || s.calls().p99 > 1 {
+			t.Error(s)
+		}
+	})
+}
+
+// The 60M model's rows take a sixth of the provers' time. If some left the lane, they would have small batches of their own.
+func TestTheLaneGrowsToHoldASteadyLoad(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s, load := newFullSize(t, seed), mix{calls: 500, live: 3600}
+		s.offer(20*time.Second, load, time.Second)
+		s.ordinary = 0
+		if s.offer(5*time.Second, load, time.Second); s.ordinary > 0 {
 			t.Error(s)
 		}
 	})

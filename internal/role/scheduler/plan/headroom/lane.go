@@ -29,14 +29,16 @@ func (h *Headroom) inLineRows(v *catalog.Version) float64 {
 	return v.Queue.InLineRate(h.clock.Now) * h.rowPrice(v)
 }
 
-// inLineTerms has the terms of each version that can take a request, but for their Headroom. The versions share rowShare by max-min fairness.
+// inLineTerms has the terms of each version that can take a request, but for their Headroom. The versions share the lane by max-min fairness.
+// Admission has allowed for the rows that have been coming for half a minute, so as many again may come, up to twice rowShare.
 func (h *Headroom) inLineTerms() map[*catalog.Version]admission.InLine {
 	versions := slices.DeleteFunc(slices.Clone(h.catalog.Versions), func(v *catalog.Version) bool { return h.price(v) == 0 })
-	var rows []float64
+	rows, settled := []float64(nil), 0.0
 	for _, v := range versions {
 		rows = append(rows, h.inLineRows(v))
+		settled += min(h.inLineRows(v), v.Queue.PunctualRate(h.clock.Now)*h.rowPrice(v))
 	}
-	level, terms := queue.FairLevel(rows, rowShare), map[*catalog.Version]admission.InLine{}
+	level, terms := queue.FairLevel(rows, rowShare+min(settled, rowShare)), map[*catalog.Version]admission.InLine{}
 	for v, wait := range h.inLineWaits(versions) {
 		terms[v] = admission.InLine{Wait: wait, Price: h.rowPrice(v), Rows: (level - h.inLineRows(v)) * queue.InLinePeriod.Seconds()}
 	}
