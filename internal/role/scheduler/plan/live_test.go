@@ -75,3 +75,22 @@ func TestAVersionThatIsOnTimeKeepsOneMarginAndNotTwo(t *testing.T) {
 		t.Error("it should be late")
 	}
 }
+
+// Twelve dear versions' fixed costs keep the pacer in debt, though they leave provers idle.
+func TestALiveBatchInDebtTakesAnIdleProverWhileItCanStillBeOnTime(t *testing.T) {
+	t.Parallel()
+	everySeed(t, func(t *testing.T, seed uint64) {
+		s := newCluster(t, seed, prompt, separate(6, 4))
+		for id := range byte(12) {
+			s.mustPublish(stacked(id, 8, 0.01, 2, 2, 4))
+		}
+		for end := s.now.Add(time.Minute); s.now.Before(end); s.advance() {
+			for range s.arrivals(12) {
+				s.submitAs(s.rand.IntN(tenants), s.models[s.rand.IntN(12)], service.Live, 10*time.Second)
+			}
+		}
+		if s.drain(); s.quantile(0.99) > 11.5 {
+			t.Error(s)
+		}
+	})
+}

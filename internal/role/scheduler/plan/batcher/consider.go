@@ -175,5 +175,8 @@ func (r *round) isNeeded(b prospect, f *capacity.Forecast) bool {
 func (r *round) isLateBesideIdleProver(b prospect, f *capacity.Forecast) bool {
 	ripe := b.full && (b.tier == queue.Standard || b.tier == queue.Bulk && r.dispatcher.TakesPatient())
 	affordable := b.proversAfford || r.pacer.nearlyAllows(r.clock.Now, r.clock.Target)
-	return (b.waited >= r.wait(b.pending) || ripe) && r.hasIdleProver(b.version, f, affordable)
+	// A live batch with a long target of its own has grown enough by the cluster's, and must leave itself the time to be proved.
+	lastMoment := max(r.clock.Target, r.wait(b.pending)-clock.Duration(f.Makespan))
+	late := b.waited >= r.wait(b.pending) || b.tier == queue.Live && b.waited >= lastMoment
+	return (late || ripe) && r.hasIdleProver(b.version, f, affordable)
 }
