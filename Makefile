@@ -249,6 +249,7 @@ check-floods: build .venv/installed iproute2
 # The planner in simulated clusters. No margin was tuned on these seeds, and none may be: see journal/bugs/K9-*.md.
 check-worlds:
 	go test -timeout 2h ./internal/role/scheduler/plan -run 'TestWorlds$$|TestWorldsWithClasses|TestAnAutoscaler' -first-world 31000 -worlds 1000 -all-scenes
+	go test -timeout 2h ./internal/role/scheduler/plan -all-seeds
 
 # Real clusters under an autoscaler, with the parts that wait for minutes.
 check-autoscale: servers

@@ -38,6 +38,8 @@ On real processes, with one prover of two threads, LIM4's light tenant now has a
 The capacity is the highest throughput that the provers have shown, in the last 128 tasks. Beside in-line calls those span under a second, so no long task lay inside, and the capacity stuck at under half of the truth. In-line work then seemed to take 85% of the time, and files were refused.
 Loads are also kept as work now, and not as fractions of a capacity that has since grown. That was not measured by itself. No live call was refused in any of these runs.
 
+On real machines of an older kind, the 60M model's 1,500 live requests a second then seem to have just passed the lane's 14%: the log had two more batches of 22 to 128 rows in each second. So the lane now grows by the rows that have been coming for half a minute, up to 28%.
+
 The first 15 to 25 s still deliver less than is offered. That is mostly Little's law: a thrifty batch of 8,192 rows stays with one prover for about 10 s.
 
 ## Convoys
@@ -68,5 +70,8 @@ Beside in-line calls and a flood of files, on slow provers, live notes with a ta
 | Only its place in the order moves | 10.2 to 12.6 |
 | **That, and a live batch allows for the time that in-line tasks take** | 8.5 to 10.4, with [PRF6](bugs/fixed/PRF6-a-receipt-showed-another-tenants-length.md)'s fix |
 | The last without postponing | 8.4 to 12.6 |
+
+On real provers, live notes also stayed open for all 10 s beside idle provers, while the pacer was in debt. Releasing every such batch in time to be proved let padding take over half of a cluster, and made one cold flood of 24 late. So only a name with a longer target than the cluster's is released early: 11.6 to 12.3 s became at most 11.4, in a test of twelve dear versions.
+The scene itself was not run again on a whole machine.
 
 [An earlier stage](cheaper-tokens.md#live-notes-beside-files) turned postponing down, since it spends the slack for a lost zone. That cost is real: the slowest file took 50 s, against 44 without. It is spent only while the flood is already behind, and ends once any work would miss 86% of the deadline.
