@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/process"
+	"github.com/sliceproof/sliceproof/internal/node/cluster"
 	"github.com/sliceproof/sliceproof/internal/node/rpc"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/storage/store/builtin/state"
@@ -40,32 +41,50 @@ func (m *Member) CompareDigests(ctx context.Context, v *voter.Voter) error {
 	if err != nil {
 		return err
 	}
-	answers := make(chan *state.Digest, m.Peers.Count)
+	type answer struct {
+		from   cluster.Peer
+		digest *state.Digest
+	}
+	answers := make(chan answer, m.Peers.Count)
 	for i, peer := range m.Peers.Stores() {
 		go func() {
 			digest := &own
 			if i != m.Peers.Self {
 				digest, _ = DigestCall.Call(ctx, m.Peers, peer, &index)
 			}
-			answers <- digest
+			answers <- answer{peer, digest}
 		}()
 	}
 	holders := map[state.Digest]int{}
 	for range m.Peers.Count {
-		digest := <-answers
-		if digest == nil {
+		a := <-answers
+		if a.digest == nil {
 			continue
 		}
-		holders[*digest]++
-		if holders[*digest] < m.Peers.Majority() {
+		holders[*a.digest]++
+		if holders[*a.digest] < m.Peers.Majority() {
 			continue
 		}
-		if *digest != own && !m.standsAside(ctx, v) {
-			v.Condemn(fmt.Errorf("at entry %d this store's state is not the majority's", index))
+		if *a.digest != own {
+			m.endOutvoted(ctx, v, a.from, fmt.Errorf("at entry %d this store's state is not the majority's", index))
 		}
 		return v.Damage()
 	}
 	return errNoAgreement
+}
+
+// endOutvoted ends a voter whose state differs from a majority's. Suppose that the majority has gone back to old disks. This store may then
+// have the only copy of some promises. So its log is condemned only once a store of the majority has said that it lacks none of them.
+func (m *Member) endOutvoted(ctx context.Context, v *voter.Voter, ofMajority cluster.Peer, difference error) {
+	meta := v.Machine().Meta()
+	switch reply, err := m.knock(ctx, ofMajority, meta.Point(), meta.Restart()); {
+	case err != nil:
+		v.MarkDamaged(difference) // askToJoin knocks again before the state is replaced
+	case reply.Lacking:
+		v.MarkDamaged(reply.Stop.Err())
+	default:
+		v.Condemn(difference)
+	}
 }
 
 // scrub looks for damage to the replicated state, about 1% of the time.

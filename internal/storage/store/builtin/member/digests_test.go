@@ -30,12 +30,16 @@ func must[T any](v T, err error) T {
 func TestDigestsAreDecidedByAMajority(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		others             [2]state.Digest // added to the digest of store 1
-		confirmed, damaged bool
+		others                  [2]state.Digest // added to the digest of store 1
+		knock                   *KnockReply     // nil if the call fails
+		confirmed, off, damaged bool
 	}{
-		{[2]state.Digest{0, 1}, true, false},
-		{[2]state.Digest{1, 2}, false, false},
-		{[2]state.Digest{1, 1}, false, true},
+		{[2]state.Digest{0, 1}, &KnockReply{}, true, false, false},
+		{[2]state.Digest{1, 2}, &KnockReply{}, false, false, false},
+		{[2]state.Digest{1, 1}, &KnockReply{}, false, true, true},
+		// The others have gone back, or may have. So store 1 may hold the only copy of some promises.
+		{[2]state.Digest{1, 1}, &KnockReply{Lacking: true, Stop: state.Stop{Reason: "they went back"}}, false, true, false},
+		{[2]state.Digest{1, 1}, nil, false, true, false},
 	} {
 		dir := t.TempDir()
 		must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
@@ -57,13 +61,17 @@ func TestDigestsAreDecidedByAMajority(t *testing.T) {
 				digest += c.others[i]
 				return &digest, err
 			})
+			if c.knock != nil {
+				KnockCall.Handle(mux, func(context.Context, pki.Identity, *Knock) (*KnockReply, error) { return c.knock, nil })
+			}
 			go credentials.Serve(t.Context(), must(net.Listen("tcp", config.Listen)), mux)
 		}
 		err := m.CompareDigests(t.Context(), v)
+		off := v.Err() != nil
 		v.Stop()
 		_, _, lost := disk.Position()
-		if (err == nil) != c.confirmed || (lost != nil) != c.damaged {
-			t.Errorf("with the others at %v, the comparison gives %v, and the log %v", c.others, err, lost)
+		if (err == nil) != c.confirmed || off != c.off || (lost != nil) != c.damaged {
+			t.Errorf("with the others at %v and the reply %+v, the comparison gives %v, and the log %v", c.others, c.knock, err, lost)
 		}
 	}
 }
