@@ -53,19 +53,27 @@ func drawMachine(tb testing.TB, seed uint64, speed, taskCores float64) *sim {
 	return s
 }
 
-// The file needs about 10 s of the provers' time, and must always be accepted. The live work nearly fills this machine, so for
-// about one seed in three the file takes over half of the deadline, or some live requests are refused.
+// firstFile requires that a file is accepted, which needs about 10 s of the provers' time. The live work nearly fills the machine.
+// It returns the run in which the file took over half of the deadline, or live work was refused, or else nil.
+func firstFile(t *testing.T, seed uint64) (strained *sim) {
+	for _, after := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		s := drawMachine(t, seed, 0.25, 2.5)
+		s.trade(after, 200, 0)
+		j := s.mustSubmitJob(2, service.Standard, 5000, deadline)
+		if s.trade(deadline/2, 200, 0); j.ended.IsZero() || sum(s.refused) > 0 {
+			strained = s
+		}
+	}
+	return strained
+}
+
+// No seed should be strained, which TestEveryFirstFileIsQuickAndHasNoLiveWorkRefused requires. This test keeps that bug from growing.
 func TestTheFirstFileOnASlowMachineIsAccepted(t *testing.T) {
 	t.Parallel()
-	strained := map[uint64]*sim{}
+	var strained []*sim
 	for seed := uint64(1); seed <= seeds; seed++ {
-		for _, after := range []time.Duration{2 * time.Second, 5 * time.Second} {
-			s := drawMachine(t, seed, 0.25, 2.5)
-			s.trade(after, 200, 0)
-			j := s.mustSubmitJob(2, service.Standard, 5000, deadline)
-			if s.trade(deadline/2, 200, 0); j.ended.IsZero() || sum(s.refused) > 0 {
-				strained[seed] = s
-			}
+		if s := firstFile(t, seed); s != nil {
+			strained = append(strained, s)
 		}
 	}
 	if len(strained) > seeds/2 {

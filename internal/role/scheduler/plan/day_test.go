@@ -8,8 +8,10 @@ import (
 )
 
 // newDay has the in-line models and the 60M model, on provers of five cores that are there 6 s after their order.
-func newDay(t *testing.T, declared int) (*autoscaled, *inLineSim) {
-	s := newQuickSim(t, 2)
+func newDay(t *testing.T, declared int) (*autoscaled, *inLineSim) { return drawDay(t, 2, declared) }
+
+func drawDay(t *testing.T, seed uint64, declared int) (*autoscaled, *inLineSim) {
+	s := newQuickSim(t, seed)
 	s.config.Limits.Cores = declared
 	s.handOver()
 	a := scaling(s.sim, following, 5)
@@ -33,8 +35,8 @@ func (a *autoscaled) partOfADay(s *inLineSim, d time.Duration, part float64) {
 	})
 }
 
-// settle returns the in-line calls' waits once the fleet has settled. The load comes in two steps, since the figure
-// takes a jump from nothing to go on, and then holds the provers that it has asked for.
+// settle returns the in-line calls' waits once the fleet has settled. The load comes in two steps.
+// TestALoadThatComesAllAtOnceAsksForFewProvers has it come in one.
 func (a *autoscaled) settle(s *inLineSim) waits {
 	a.partOfADay(s, 30*time.Second, 0.6)
 	a.day(s, 30*time.Second)

@@ -94,3 +94,27 @@ func startAStarvedClusterSlowly(t *testing.T, seed uint64) {
 		t.Errorf("a minute later it refuses %.0f%% of its load, where it refused %.0f%%", 100*refused, 100*usually)
 	}
 }
+
+func TestEveryFirstFileIsQuickAndHasNoLiveWorkRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KNO35")
+	for seed := uint64(1); seed <= 32; seed++ { // about one in four shows it
+		if s := firstFile(t, seed); s != nil {
+			t.Fatal("it was slow, or had live work refused:", s)
+		}
+	}
+}
+
+// The figure takes a jump from nothing to go on, and then holds the provers that it has asked for.
+func TestALoadThatComesAllAtOnceAsksForFewProvers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "KNO36")
+	for seed := uint64(2); seed <= 32; seed++ { // over half show it
+		a, s := drawDay(t, seed, 400)
+		a.day(s, time.Minute)
+		a.reset()
+		if a.day(s, 30*time.Second); s.inLine().p99 > 1 || len(a.bought) > 6 {
+			t.Fatalf("on %d provers: %v", len(a.bought), s.inLine())
+		}
+	}
+}

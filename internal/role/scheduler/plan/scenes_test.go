@@ -26,8 +26,7 @@ const sceneTarget = 4 * time.Second
 // settled has had the load for long enough that the first fleet no longer matters.
 func settled(tb testing.TB, rule func(*Planner) int, rate float64, declared int) *autoscaled {
 	a := newAutoscaled(tb, rule, 7, 9, 6, sceneTarget, declared)
-	a.steady(45*time.Second, 0.6*rate) // the figure takes a jump from nothing to go on, and then holds what it has asked for
-	a.steady(135*time.Second, rate)
+	a.steady(3*time.Minute, rate)
 	a.reset()
 	return a
 }

@@ -6,11 +6,11 @@ import (
 )
 
 // If each prover were judged against the fastest, all the others would count as slow beside one that is over twice as fast.
-// The p99 is that of the few requests which overflow in a burst, on either fleet.
+// For about one seed in ten, a few requests that overflow in a burst set the p99. So only the first seed's p99 is compared.
 func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		p90 := func(speed float64) float64 {
+		play := func(speed float64) *sim {
 			provers := separate(24, 4)
 			provers[0].host.speed = speed
 			s := newCluster(t, seed, prompt, provers)
@@ -18,10 +18,12 @@ func TestOneFastProverMakesNoWaitLonger(t *testing.T) {
 			s.run(3000, 20*time.Second)
 			s.reset()
 			s.run(3000, 30*time.Second)
-			return s.quantile(0.9)
+			return s
 		}
-		if beside, equal := p90(3), p90(1); beside > 1.25*equal {
-			t.Errorf("the p90 is %.2f s beside a prover that is three times as fast, and %.2f s among equals", beside, equal)
+		beside, equal := play(3), play(1)
+		isLonger := func(q float64) bool { return beside.quantile(q) > 1.25*equal.quantile(q) }
+		if isLonger(0.9) || seed == 1 && isLonger(0.99) {
+			t.Errorf("beside a prover that is three times as fast: %v\namong equals: %v", beside, equal)
 		}
 	})
 }
