@@ -18,7 +18,7 @@ A gateway decides the lane, from four numbers in each version's terms. In-line r
 | | **Nothing, once its ordinary part overflows** | 1.4 s, with the pool of the first row |
 | What does a short target of the cluster mean? | Every version is in line | Eight of the tests' worlds failed. Dozens of versions' small batches starved all other work |
 | | The cheapest versions, up to half of the provers' time | Three worlds of those failed |
-| | **All versions if they fit into half, or else the cheapest up to a tenth.** Quiet ones are left out, and the others' batches grow beside a backlog | None of them fails |
+| | **All versions if they fit into half, or else the cheapest up to a tenth.** Quiet ones are left out, and the others' batches grow beside a backlog | None of them fails, but see below |
 
 The lane's prices go by the provers' speeds, and not by the throughput that they have shown. That replaces the rule which forgave a pacer's debt while half of the provers were idle.
 The promotion of live work past a flood that is behind stays, but as a term of the grant. It now begins one target earlier, since it can no longer move what has been accepted.
@@ -55,7 +55,7 @@ The first 15 to 25 s still deliver less than is offered. That is mostly Little's
 | At 1 s and the peak, if busy provers may afford it too | 0.83 | 29 |
 | **If only idle ones may** | 0.83 | 16 |
 
-A target of 250 ms gave the same stacks as one of 500 ms. On six provers the wider margin costs 6% of the provers' time.
+A target of 250 ms gave the same stacks as one of 500 ms. On six provers the wider margin costs 6% of the provers' time. A margin of 3.5 deviations saved only a fourth of that, and failed two tests.
 On real machines in three regions, calls alone then had a p99 of 0.80 to 0.86 s at 1 s, and 0.70 to 0.78 s at 500 ms. The open batch was 55 ms of a median call's 550, so **the rest of the way to 0.6 s is not the batcher's**.
 
 ## Live notes
@@ -72,6 +72,12 @@ Beside in-line calls and a flood of files, on slow provers, live notes with a ta
 | The last without postponing | 8.4 to 12.6 |
 
 On real provers, live notes also stayed open for all 10 s beside idle provers, while the pacer was in debt. Releasing every such batch in time to be proved let padding take over half of a cluster, and made one cold flood of 24 late. So only a name with a longer target than the cluster's is released early: 11.6 to 12.3 s became at most 11.4, in a test of twelve dear versions.
-The scene itself was not run again on a whole machine.
+Before that last change, the scene on 32 quiet threads had p99s of 11.3, 9.7 and 9.6 s, and under 1 s in line.
 
 [An earlier stage](cheaper-tokens.md#live-notes-beside-files) turned postponing down, since it spends the slack for a lost zone. That cost is real: the slowest file took 50 s, against 44 without. It is spent only while the flood is already behind, and ends once any work would miss 86% of the deadline.
+
+## What is left
+
+- **The planner did not shrink.** Without tests it has about 13,930 lines, against 13,707 in 0.3.0, with all of this stage's changes. Its functions that return only yes or no fell from 158 to 152. The batcher lost 61 lines, while the lane's terms added 84 to `headroom`, and `admission`, which is not counted, grew by 85.
+- **Seeds 31000 to 31199 of `make check-worlds` are no longer unseen.** Their 88 worlds with a target of 2 s showed the faults behind the last row of the first table. Two still fail, `TestWorldsWithClasses` 31061 and 31178: the pacer holds an in-line batch beside an idle prover.
+  Both passed once `heldFor` let a batch that is past the cluster's target take an idle prover. That came too late for the full tests, and is not merged. The other 800 seeds were not run.
