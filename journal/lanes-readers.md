@@ -63,6 +63,9 @@ Building the trees of leaves fell from 8% of a gateway's profile to 1%, and all 
 - **Sending small segments with their head.** From a store in the gateway's region, the read takes 2 ms. It would cost a round trip only where a region has no store.
 - **Restoring and verifying a seal before its commit**, from the body that the stores have staged. That would hide 16 ms here. By the profile at full size it would hide about 5, and it needs another stream from the stores. It was not built.
 
+**A segment's header first had its lane** (see `git log -S'Lane: h.Lane'`). The log is for ten years and for other people's programs, and 0.3.0's `audit --gateway` then reported a problem for each in-line segment: 6 in a sound log of 8.
+The field is gone. A gateway now reads a segment in line if it has no line of a job and at most 1 MiB. `TestTheLastReleaseSubmitsToThisOneAndAuditsItFromOutside` fails with the field.
+
 ## What stands in the way
 
 In the farthest region the gateway hears of a head 26 ms after one beside the leader does, which is the limit. It then takes 2 ms to read the segment, 9 to make its seal whole, and 7 to verify it. The client verifies for 7 more.

@@ -9,7 +9,7 @@ import "context"
 // caller would wait for the job. So every shared resource keeps a part for the in-line lane. In-line work may borrow the rest, and
 // ordinary work never takes that part. Where there must be one order, large work is done before it takes its place.
 //
-// Admission decides a request's lane once, and the request's record keeps it. A batch, a stack and a segment have the lane of their
+// Admission decides a request's lane once, and the request's record keeps it. A batch and a stack have the lane of their
 // requests, and never mix lanes. A lane changes only when work is done, and never what its outcome is.
 type Lane uint8
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/base/sparse"
 )
 
@@ -33,7 +32,6 @@ type Finish struct {
 	Payload     []byte
 	Sections    [][]byte
 	Period      Period
-	Lane        service.Lane `cbor:",omitempty"`
 }
 
 // ErrPeriod is the ErrSwitched of a Finish whose segment would be dated after its Period. Retention would destroy its keys early.
@@ -50,7 +48,7 @@ func (f *Finish) Stale() bool { return !f.By.IsZero() && time.Now().After(f.By) 
 func (f *Finish) unplaced() *Segment {
 	return &Segment{
 		Time: f.Time.UTC(), Incarnation: f.Incarnation, Seal: f.Seal, Seed: f.Seed, Outcomes: f.Outcomes,
-		Notices: f.Notices, Expiry: f.Expiry, Filed: f.Filed, Payload: f.Payload, Sections: f.Sections, Period: f.Period, Lane: f.Lane,
+		Notices: f.Notices, Expiry: f.Expiry, Filed: f.Filed, Payload: f.Payload, Sections: f.Sections, Period: f.Period,
 	}
 }
 

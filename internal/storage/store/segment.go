@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/base/codec"
-	"github.com/sliceproof/sliceproof/internal/base/service"
 )
 
 // A Segment is one immutable entry in the log of outcomes: the results of the batches that share a seal, or
@@ -30,8 +29,6 @@ type Segment struct {
 	Clock *time.Time
 	// Incarnation is the incarnation in which the segment was made.
 	Incarnation Incarnation
-	// Lane is that of the requests which the segment decides. It tells a reader only how to queue its own work.
-	Lane service.Lane
 	// Seal and Root complete the segment's entry in the transparency log. They are the hash of its seal, and the root of its Leaves.
 	Seal, Root Digest
 	// Seed is kept from tenants. It places the segment's leaves.
@@ -93,8 +90,7 @@ type SegmentHeader struct {
 	Period      Period
 	Expiry      Position `cbor:",omitzero"`
 	Body        Digest
-	Overtaken   []int        `cbor:",omitempty"`
-	Lane        service.Lane `cbor:",omitempty"`
+	Overtaken   []int `cbor:",omitempty"`
 }
 
 // Listed returns all the outcomes in the segment's body, in order: those that it decides, and the overtaken.
@@ -127,7 +123,7 @@ func (s *Segment) Encode() ([]byte, Head) {
 func (s *Segment) Header(body Digest) ([]byte, Head) {
 	h := SegmentHeader{
 		s.Number, s.Parent, s.Time, s.Clock, s.Incarnation, s.Seal, s.Root, s.LeafCount(), s.Period, s.Expiry,
-		body, slices.Sorted(maps.Keys(s.Overtaken)), s.Lane,
+		body, slices.Sorted(maps.Keys(s.Overtaken)),
 	}
 	return h.encode(s.Was)
 }
@@ -168,7 +164,7 @@ func ParseSegment(data []byte) (*Segment, error) {
 	}
 	s := &Segment{
 		Number: h.Number, Parent: h.Parent, Time: h.Time, Clock: h.Clock, Incarnation: h.Incarnation,
-		Seal: h.Seal, Root: h.Root, Period: h.Period, Expiry: h.Expiry, Lane: h.Lane,
+		Seal: h.Seal, Root: h.Root, Period: h.Period, Expiry: h.Expiry,
 	}
 	if isTwin(data) {
 		s.Was = HeaderHash(data[:len(data)-len(body)])

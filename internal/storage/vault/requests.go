@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/body"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
@@ -232,7 +231,7 @@ func (v *Vault) Decide(ctx context.Context, d body.Draft, batches []string, now 
 		if err != nil {
 			return 0, err
 		}
-		f.Batches, f.Incarnation, f.Lane = batches, incarnation, service.LaneOf(ctx)
+		f.Batches, f.Incarnation = batches, incarnation
 		if err = v.finishFresh(ctx, f); errors.Is(err, store.ErrStale) {
 			now, dated = now.Add(time.Since(dated)), time.Now()
 			latest = now

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/sliceproof/sliceproof/internal/base/service"
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
@@ -47,6 +46,8 @@ type announcement struct {
 	heading  store.Heading
 	bytes    int
 	subjects []subject // in order
+	// quick says that the segment has no line of a job, and at most quickBytes.
+	quick bool
 }
 
 func summarize(a store.Announcement) *announcement {
@@ -55,7 +56,7 @@ func summarize(a store.Announcement) *announcement {
 		subjects = append(subjects, subjectOf(key), subjectOf(store.Key{Tenant: key.Tenant}))
 	}
 	slices.Sort(subjects)
-	return &announcement{a.Heading, a.Bytes, slices.Clone(slices.Compact(subjects))}
+	return &announcement{a.Heading, a.Bytes, slices.Clone(slices.Compact(subjects)), len(a.Jobs) == 0 && a.Bytes <= quickBytes}
 }
 
 func (a *announcement) has(s subject) bool {
@@ -103,12 +104,18 @@ func (r *Reader) lacks(number uint64, in interest) bool {
 	return r.outlines.lacks(number, in.tenant)
 }
 
-// inLineAge is how far behind the head a segment is still read in line. A tenant who asks for older ones takes its turn.
-const inLineAge = 128
+// A segment does not say which lane made it, since auditors parse the log's format with programs of any age. What matters to a reader
+// is that the segment is quickly read and verified, as an in-line stack's is.
+const (
+	// quickBytes holds a seal and about 2,000 results.
+	quickBytes = 1 << 20
+	// inLineAge is how far behind the head a segment is still read in line. A tenant who asks for older ones takes its turn.
+	inLineAge = 128
+)
 
 // inLine returns the announcement of a segment that is read and verified in the in-line lane, or else nil.
 func (r *Reader) inLine(number uint64) *announcement {
-	if a := r.announced.of(number); a != nil && a.heading.Lane == service.InLine && number+inLineAge > r.head.Load() {
+	if a := r.announced.of(number); a != nil && a.quick && number+inLineAge > r.head.Load() {
 		return a
 	}
 	return nil

@@ -12,11 +12,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/storage/store"
 )
 
-// announceAll tells a reader of a log's first segments.
+// announceAll tells a reader of a log's first segments, which are large.
 func announceAll(r *Reader, head uint64) {
 	news := store.News{Head: head, Announcements: make([]store.Announcement, head)}
 	for i := range news.Announcements {
-		news.Announcements[i].Heading.Number = uint64(i + 1)
+		news.Announcements[i].Heading.Number, news.Announcements[i].Bytes = uint64(i+1), quickBytes+1
 	}
 	r.hear(news)
 }

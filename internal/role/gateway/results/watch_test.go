@@ -46,9 +46,11 @@ func keysOf(tenant string, ids []string) (keys []store.Key) {
 func (l *announcingLog) commit(lane service.Lane, ids ...string) store.News {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := &store.Segment{Number: uint64(len(l.segments) + 1), Lane: lane}
+	s := &store.Segment{Number: uint64(len(l.segments) + 1)}
 	a := store.Announcement{Requests: keysOf("alice", ids)}
-	a.Heading.Number, a.Heading.Lane = s.Number, lane
+	if a.Heading.Number = s.Number; lane == service.Ordinary {
+		a.Bytes = quickBytes + 1
+	}
 	for _, key := range a.Requests {
 		s.Outcomes = append(s.Outcomes, store.Outcome{Header: store.Header{Key: key}})
 	}

@@ -18,9 +18,7 @@ func newSegmentsAreAnnounced(ctx context.Context, t *testing.T, connect Connect)
 	must(s.Accept(ctx, b, v))
 	must(s.AcceptJob(ctx, job, v))
 	must(s.Finish(ctx, Results("first", a)))
-	inLine := Results("second", a, b) // which decides only b
-	inLine.Lane = service.InLine
-	must(s.Finish(ctx, inLine))
+	must(s.Finish(service.WithLane(ctx, service.InLine), Results("second", a, b))) // which decides only b
 	must(s.Finish(ctx, Lines(job, 1, 3)))
 
 	var got []store.Announcement
@@ -29,7 +27,7 @@ func newSegmentsAreAnnounced(ctx context.Context, t *testing.T, connect Connect)
 		head, got = news.Head, append(got, news.Announcements...)
 	}
 	if len(got) != 2 || !slices.Equal(got[0].Requests, []store.Key{b.Header.Key}) || len(got[0].Jobs)+len(got[1].Requests) > 0 ||
-		!slices.Equal(got[1].Jobs, []store.Key{job.Key}) || got[0].Heading.Lane != service.InLine || got[1].Heading.Lane != service.Ordinary {
+		!slices.Equal(got[1].Jobs, []store.Key{job.Key}) {
 		t.Fatalf("the announcements are %+v", got)
 	}
 	for _, a := range got {
