@@ -14,7 +14,7 @@ import transformers
 
 import sliceproof
 import unseen
-from random_modules import CATEGORIES, OTHER_STEPS, RULES, STEPS, Net
+from random_modules import CATEGORIES, FAMILIES, OTHER_STEPS, POOLS, RULES, SIZES, STEPS, WORDS, Net, hidden_branch
 from sliceproof._prepare.writer import session
 
 LINES = {"amounts": [np.float32(np.arange(2 * n).reshape(n, 2) % 5) for n in (4, 2, 6, 3)]}
@@ -43,7 +43,7 @@ class Modules(unittest.TestCase):
     def test_a_branch_that_the_export_left_out_is_refused(self) -> None:
         for reason, pool in {
             "something else at the length 33 ": lambda h: h.sum(1) if h.shape[1] > 32 else h.mean(1),
-            "differs from its forward .* requests of the length 1[.]": lambda h: h[:, 0] * 2 if h.shape[1] == 1 else h.mean(1),
+            "something else at the length 1 ": lambda h: h[:, 0] * 2 if h.shape[1] == 1 else h.mean(1),
             "at the length 33 than": lambda h: h.sum(1) if 32 < h.shape[1] < 40 else h.mean(1),  # which lies between two rungs
             "fails at the length 64": lambda h: (h + torch.ones(40, 3)[: h.shape[1]]).mean(1),
         }.items():
@@ -175,10 +175,50 @@ class Exports(unittest.TestCase):
                 unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
 
     def test_so_is_a_rule_for_one_line_whose_limit_no_sample_reaches(self) -> None:
-        for name, rule in {"a jump": lambda x: x + (x > 500), "a cap": lambda x: x.clamp(max=500)}.items():
-            with self.subTest(name), self.assertRaisesRegex(sliceproof.Refused, "differs from its forward"):
+        def in_place(x: Any) -> Any:
+            (y := x.clone())[..., 1].div_(1024).clamp_(max=7).mul_(1024)
+            return y
+
+        for name, rule in {
+            "a jump": lambda x: x + (x > 500),
+            "a cap": lambda x: x.clamp(max=500),
+            "a limit on a scaled value": lambda x: x + (x / 1000 > 7),
+            "a limit on a product": lambda x: x + (x[..., :1] * x[..., 1:] / 300 > 900),
+            "a table of limits": lambda x: torch.minimum(x, torch.tensor([700.0, 900.0])),
+            "a change of a view": in_place,
+            "a branch on a value": lambda x: x + 2 if x.max() / 1000 > 7 else x,
+            "a hidden branch": lambda x: x * (hidden_branch(7 - x / 1000) / (7 - x / 1000)),
+            "a number of the request's": lambda x: x + torch.sym_max(x.max().item() / 1000 - 7, 0.0),
+            "an assertion": lambda x: (torch._assert_async((x / 1000 < 7).all()), x)[1],
+        }.items():
+            with self.subTest(name), self.assertRaisesRegex(sliceproof.Refused, "something else at the length 1 "):
                 module = Net(lambda x, rule=rule: rule(x) if x.shape[1] == 1 else x, "an index", lambda h: h.mean(1))
                 unseen.prepare(self.drawn(module, self.rows(5, 4), [], max_length=32), self.folder)
+
+    def test_so_is_a_rule_that_pytorch_notes_no_guard_for(self) -> None:
+        def step(x: Any, skipped: int) -> Any:
+            return x + (x / 1000 > 7) if x[:, skipped:].squeeze(1).ndim == 2 else x
+
+        for skipped in 0, 1, 5:
+            with self.subTest(skipped), self.assertRaisesRegex(sliceproof.Refused, "something else at the length"):
+                module = Net(functools.partial(step, skipped=skipped), "an index", lambda h: h.mean(1))
+                unseen.prepare(self.drawn(module, self.rows(5, 8), [], max_length=32), self.folder)
+
+    def test_a_shortcut_for_one_line_that_changes_no_value_is_taken(self) -> None:
+        for name, pool in POOLS.items():
+            with self.subTest(name):
+                module = Net(torch.log1p, "an embedding", lambda h, name=name, pool=pool: pool(h) if h.shape[1] > 1 else h[:, 0] / 4 if name == "a sum" else h.squeeze(1))
+                self.check(self.drawn(module, self.rows(5, 4), self.rows(3, 1), max_length=8), 0)
+
+    def test_the_usual_transformers_are_taken_with_no_mark_at_the_length_1(self) -> None:
+        for family, has_mask in *((family, True) for family in FAMILIES), ("Bert", False), ("GPT2", False), ("Llama", False):
+            with self.subTest(family, has_mask=has_mask):
+                config = getattr(transformers, f"{family}Config")(**SIZES | FAMILIES[family] | {"pad_token_id": 0}, use_cache=False)
+                module = transformers.AutoModelForSequenceClassification.from_config(config).eval()
+                notes = [{"input_ids": self.random.integers(3, WORDS, n)} | ({"attention_mask": np.ones(n, np.int64)} if has_mask else {}) for n in [1, 1, *range(2, 14)]]
+                drawn = self.drawn(module, notes[2:], notes[:2], max_length=16, bits="auto", tolerance=0.05)
+                drawn.answer = lambda request, module=module: module(**{name: torch.tensor(x) for name, x in request.items()}).logits.detach().numpy()
+                self.check(drawn, 0)
 
     def test_floats_may_be_divided_by_a_whole_number(self) -> None:
         class Weeks(torch.nn.Module):

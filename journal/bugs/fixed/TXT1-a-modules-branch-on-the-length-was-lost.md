@@ -6,7 +6,7 @@
 
 **Cause.** An export follows one branch. It was compared with `forward` on one sample, repeated, whose maximum is the same at every length.
 
-**Fix.** `tracing.untraced` evaluates every guard that PyTorch noted, at every length. The module is refused if a guard fails at a length from 2 on for which `forward` has an answer. Hugging Face's models all have a guard against the length 1, so that length is tried instead: on the first and last position of each sample, and on made rows. A rule for just one position that none of those shows would still pass, as [FXM3](FXM3-a-rule-for-one-line-was-lost.md) did. The samples, each rung of the ladder and made rows now go through the one comparison, within 10^-4.
+**Fix.** `tracing.untraced` evaluates every guard that PyTorch noted, at every length. The module is refused if a guard fails at a length from 2 on for which `forward` has an answer. Hugging Face's models all have a guard against the length 1, so that length was at first only tried. Since [FXM3](FXM3-a-rule-for-one-line-was-lost.md), what the module computes there is compared with the export. The samples, each rung of the ladder and made rows now go through the one comparison, within 10^-4.
 
 **Test.** `test_a_branch_on_the_length_is_refused_though_no_sample_shows_it`, in `make check-prepare`. That failed before the fix.
 

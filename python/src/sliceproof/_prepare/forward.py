@@ -1,7 +1,7 @@
 """Holding a module's export to its own forward. What follows holds the new file to that export."""
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -29,7 +29,6 @@ class Lengths:
     axes: Mapping[str, int]
     greatest: int
     untraced: Sequence[int]  # those at which the module doesn't do as its export does
-    numbers: Callable[[Request], set[float]]  # those that forward computes with for a request, in the branches that this takes
 
 
 def tried(weights: int, rows: Mapping[str, Any], varies: bool) -> tuple[int, Array]:
@@ -89,24 +88,20 @@ def _odd(samples: Sequence[Request], constants: Sequence[float], count: int, for
     return [Trials.of(each.what, each.kind, [{name: normal(x) for name, x in request.items()} for request in each.requests], forward) for each in groups]
 
 
+def branches_at(length: int) -> Unsupported:
+    return Unsupported(f"it does something else at the length {length} than its export, which follows only one branch. {ADVICE}")
+
+
 def _of_lengths(forward: Model, samples: Sequence[Request], lengths: Lengths, constants: Sequence[float], count: int) -> list[Trials]:
-    """Raises Unsupported if the module branches on the length. Many have a shortcut for one position, which is therefore only tried the more."""
+    """Raises Unsupported if the module branches on the length."""
     (longest,) = ladder.requests(samples, lengths.axes, [lengths.greatest])
     if (reason := refusal(forward, longest)) is not None:
         raise Unsupported(f"it fails at the length {lengths.greatest}, so give a smaller max_length: {reason}")
-    untraced = [n for n in lengths.untraced if n > 1]
-    for n in untraced:
+    for n in lengths.untraced:
         if refusal(forward, ladder.requests(samples, lengths.axes, [n])[0]) is None:
-            raise Unsupported(f"it does something else at the length {n} than its export, which follows only one branch. {ADVICE}")
-    rungs = sorted({*ladder.lengths(lengths.greatest, constants if count == _MAX_TRIED else ()), *untraced})
-    groups = ladder.trials(samples, lengths.axes, rungs, forward)
-    if 1 in lengths.untraced:
-        lone = [{**each, **{name: each[name][:, [i]] for name in lengths.axes}} for each in samples for i in {0, ladder.length_of(each, lengths.axes) - 1}]
-        groups += [Trials.of("requests of the length 1", Kind.ODD, lone, forward), *_odd(lone, constants, count, forward)]
-        # The export lacks the constants of that branch. One that is a cap shows only some way beyond it.
-        if own := sorted(c for c in lengths.numbers(lone[0]) - lengths.numbers(longest) if 0 < abs(c) < EXACT):
-            groups += _odd(lone, [c * times for c in own for times in (1, 2, 0.5)], count, forward)
-    return groups
+            raise branches_at(n)
+    rungs = sorted({*ladder.lengths(lengths.greatest, constants if count == _MAX_TRIED else ()), *lengths.untraced})
+    return ladder.trials(samples, lengths.axes, rungs, forward)
 
 
 def compare(model: onnx.ModelProto, forward: Model, samples: Sequence[Request], count: int, tolerance: float | None, lengths: Lengths | None) -> str:

@@ -170,9 +170,11 @@ def _simplify(model: Any) -> None:
         each(model)
 
 
-def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Sequence[str], is_quantized: bool, path: Path) -> tuple[onnx.ModelProto, Any]:
-    """Returns the export, and PyTorch's own program. The export's metadata lists what the module requires of a request."""
-    torch, tracing = sys.modules["torch"], importlib.import_module(".tracing", __package__)
+def _traced(
+    module: Any, example: Request, axes: Mapping[str, int], max_length: int | None, outputs: Sequence[str], is_quantized: bool, path: Path
+) -> tuple[onnx.ModelProto, forward.Lengths | None]:
+    """Returns the export, and the lengths at which that is not the module. The export's metadata lists what the module requires of a request."""
+    torch, (tracing, formulas) = sys.modules["torch"], (importlib.import_module(name, __package__) for name in (".tracing", ".formulas"))
     traces = []
 
     class Named(torch.nn.Module):  # type: ignore[name-defined,misc]
@@ -181,30 +183,39 @@ def _traced(module: Any, example: Request, axes: Mapping[str, int], outputs: Seq
             self.inner, self.training = module, False
 
         def forward(self, *inputs: Any) -> tuple[Any, ...]:
-            with tracing.Tracing(is_quantized) as trace:
+            traces.append(trace := tracing.Tracing(is_quantized))
+            with trace:
                 results = _results(_call(self.inner, dict(zip(example, inputs, strict=True))))
-            traces.append(trace)
             return *results.values(), *(ok for ok, _ in trace.required), *trace.attending
 
-    open_axes = (tuple({1: torch.export.Dim.DYNAMIC} if name in axes else None for name in example),) if axes else None
+    def is_same(n: int) -> bool:
+        """Is false only if the module has no answer at a length. It raises Unsupported if the module has another than the export."""
+        inputs, own = tuple(map(torch.tensor, ladder.at_length(example, axes, n).values())), None
+        with contextlib.suppress(Exception):  # A module may raise anything.
+            own = torch.export.export(Named(), inputs, strict=False)
+        if traces[-1].errors or own and not formulas.are_same(source, own, inputs, len(outputs)):
+            raise forward.branches_at(n)
+        return own is not None
+
+    tensors = tuple(map(torch.tensor, example.values()))
     try:
-        tensors, names = tuple(map(torch.tensor, example.values())), list(example)
-        program = torch.onnx.export(Named(), tensors, input_names=names, output_names=outputs, dynamic_shapes=open_axes, dynamo=True, optimize=False)
+        source = tracing.with_open_length(Named(), tensors, [name in axes for name in example]) if axes else Named()
+        program = torch.onnx.export(source, tensors, input_names=list(example), output_names=outputs, dynamo=True, optimize=False)
     except ModuleNotFoundError as missing:
         raise Unsupported(f"PyTorch's exporter needs {missing.name}: install it") from None
-    except torch.onnx.OnnxExporterError as error:
-        raise Unsupported(f"PyTorch can't export it: {str(error.__cause__ or error).strip().splitlines()[0]}") from error
-    if traces[-1].errors:
+    except Exception as error:  # The exporter passes on whatever the module raises.
+        raise Unsupported(f"PyTorch can't export it: {str(error.__cause__ or error).strip().partition(chr(10))[0]}") from error
+    if (trace := traces[-1]).errors:
         raise Unsupported("it branches on a request's values, inside a try that hides the exporter's error: use torch.where")
     _simplify(program.model)
     program.save(path)
     model = onnx.load(path)
     conditions = [value.name for value in model.graph.output[len(outputs) :]]
-    faults = {name: fault for name, (_, fault) in zip(conditions, traces[-1].required, strict=False)}
+    faults = {name: fault for name, (_, fault) in zip(conditions, trace.required, strict=False)}
     model.metadata_props.add(key=REQUIRES, value=json.dumps(faults))
     model.metadata_props.add(key=ATTENDS, value=json.dumps(dict.fromkeys(conditions[len(faults) :], "a query sees no key")))
     del model.graph.output[len(outputs) :]
-    return model, program.exported_program
+    return model, forward.Lengths(axes, max_length, tracing.untraced(source, max_length, is_same)) if max_length else None
 
 
 def export(
@@ -236,9 +247,7 @@ def export(
             requests = [ladder.at_length(each, axes, min(ladder.length_of(each, axes), max_length)) for each in requests]
         example = ladder.at_length(requests[0], axes, max(_LEAST_TRACED, ladder.length_of(requests[0], axes))) if axes else requests[0]
         first = named(example)
-        model, program = _traced(module, example, axes, list(first), is_quantized, folder / "module.onnx")
-        tracing = importlib.import_module(".tracing", __package__)
-        lengths = forward.Lengths(axes, max_length, tracing.untraced(program, max_length), functools.partial(tracing.numbers, answer)) if max_length else None
+        model, lengths = _traced(module, example, axes, max_length, list(first), is_quantized, folder / "module.onnx")
         note = forward.compare(model, answer, requests, work, tolerance, lengths)
     if list(first) == ["prediction"]:
         _name_probabilities(model, first["prediction"])

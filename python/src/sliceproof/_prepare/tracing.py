@@ -3,12 +3,12 @@
 This imports PyTorch, so it is imported only for a module.
 """
 
-import contextlib
 import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch  # type: ignore[import-not-found]
+from torch.utils._pytree import tree_leaves  # type: ignore[import-not-found]
 
 # By each operator that refuses a negative index, which ONNX counts from the end: the index's place among its arguments.
 _INDEXED = {"gather": 2, "index_select": 2, "scatter": 2, "scatter_add": 2, "scatter_reduce": 2, "index_add": 2, "index_copy": 2}
@@ -86,22 +86,18 @@ class Tracing(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         return function(*args, **kwargs)
 
 
-def numbers(forward: Callable[[Any], Any], request: Any) -> set[float]:
-    """Collects the single numbers that a module gives its operators for one request. It may refuse that."""
-    found = set[float]()
-
-    class Noting(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-        def __torch_function__(self, function: Callable[..., Any], types: Any, args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None) -> Any:
-            found.update(float(x) for x in (*args, *(kwargs or {}).values()) if isinstance(x, (int, float)) or _is_floats(x) and not x.ndim)
-            return function(*args, **kwargs or {})
-
-    with contextlib.suppress(Exception), Noting():
-        forward(request)
-    return found
+def with_open_length(module: Any, inputs: tuple[Any, ...], varies: Sequence[bool]) -> Any:
+    """Traces a module as torch.onnx.export does. That keeps only a program of simpler operators, which a trace at one length can't be compared with."""
+    shapes = (tuple({1: torch.export.Dim.DYNAMIC} if each else None for each in varies),)
+    with torch.fx.experimental._config.patch(backed_size_oblivious=True):
+        return torch.export.export(module, inputs, dynamic_shapes=shapes, strict=False, prefer_deferred_runtime_asserts_over_guards=True)
 
 
-def untraced(program: Any, max_length: int) -> list[int]:
-    """Lists the lengths at which the module does something else than its export, or fails. PyTorch notes a guard wherever it branched on the length."""
+def untraced(program: Any, max_length: int, is_same: Callable[[int], bool]) -> list[int]:
+    """Lists the lengths at which the module does something else than its export, or fails.
+
+    PyTorch notes a guard wherever it branched on the length, except that it may take a size for more than 1 and note nothing. And libraries
+    have harmless branches for one position. So is_same decides wherever some tensor's size is 0 or 1, at the least length of each set of such sizes."""
     values = [node.meta.get("val") for node in program.graph.nodes if node.op == "placeholder"]
     sizes = [size.node for x in values if isinstance(x, torch.Tensor) for size in x.shape if isinstance(size, torch.SymInt)]
     if not sizes:
@@ -118,4 +114,12 @@ def untraced(program: Any, max_length: int) -> list[int]:
 
     if not all(size.expr.is_symbol for size in sizes):  # The length is tied to a number, or to a multiple.
         return list(range(1, max_length + 1))
-    return [n for n in range(1, max_length + 1) if not holds(n)]
+    tensors = [x for node in program.graph.nodes for x in tree_leaves(node.meta.get("val")) if isinstance(x, torch.Tensor)]
+    varying = {size.node.expr for x in tensors for size in x.shape if isinstance(size, torch.SymInt) and size.node.expr.free_symbols <= symbols}
+
+    def small(n: int) -> frozenset[tuple[Any, int]]:
+        at = dict.fromkeys(symbols, sympy.Integer(n))
+        return frozenset((size, value) for size in varying if (value := int(size.xreplace(at))) < 2)
+
+    compared = {own: n for n in range(max_length, 0, -1) if (own := small(n))}.values()
+    return [n for n in range(1, max_length + 1) if not (is_same(n) if n in compared else holds(n))]
