@@ -15,7 +15,7 @@ const smallInLine = "--in-line 1 --slices 2 --tenants 4 --provers 3 --prover-cor
 // steps checks that an account has all the steps, and returns each one's median.
 func steps(t *testing.T, account *load.Account) map[string]float64 {
 	t.Helper()
-	if account == nil || len(account.Steps) != 11 {
+	if account == nil || len(account.Steps) != 15 {
 		t.Fatalf("the account is %+v", account)
 	}
 	medians := map[string]float64{}
