@@ -54,10 +54,11 @@ func (c *Batcher) heldFor(p pending) Reason {
 	own := c.convoyPacers[p.version]
 	proversAfford, _ := own.allows(c.clock.Now, c.clock.Target)
 	_, storesAfford := c.inLinePacer.allows(c.clock.Now, c.clock.Target)
+	pastTarget := c.clock.Since(p.accepted) >= c.clock.Target
 	switch {
 	case !storesAfford:
 		return BusyStores
-	case !proversAfford:
+	case !proversAfford && !(pastTarget && c.hasIdleProver(p.version, p.menu().Quickest, false)):
 		return FixedCosts
 	case c.work.Unproved(p.version) >= maxUnproved:
 		return BusyProvers
