@@ -65,3 +65,20 @@ We guess that the provers were hashing keys ahead of their use. That was not tra
 |---|---|---|---|
 | c4ca6ae | 8,714 | 57 | 322 |
 | 0.3.0 | 0 | 3.8 | 26.5 |
+
+## In short
+
+These are the ranges of three shortened runs each, in turn, on Zen 3.
+
+| Scene | p99, s | 0.2.1's | Core-ms | 0.2.1's |
+|---|---|---|---|---|
+| `in-line` | 0.91–0.94 | 2.5–3.0 | 22–23 | 28–37 |
+| `region-lost` | 2.6–3.4 | 7.1–12.3 | 29–31 | 21–28 |
+| `backlog`, in line | 1.0–1.1 | 2.6–3.7 | 18 | 18–21 |
+| The 60M model alone | 3.8–5.4 | 8.4–11 | 25–31 | 38–44 |
+| `average-hour`, that model | 3.2–8.1 | 6.1–7.2 | 25–63 | 42–45 |
+| `peak`, at a tenth | 4.0–5.3 | 6.4–6.5 | 23–27 | 22–24 |
+| `zone-lost`, `zone-silent` | 4.8–10 | 8.8–13 | 21–27 | 21–22 |
+| `rollouts` | 7.4–15 | 9.6–15 | 89–98 | 54–57 |
+
+[Restarts refuse more work](../docs/known-issues.md) than they did.
