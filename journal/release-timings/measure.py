@@ -29,6 +29,7 @@ def describe(report: dict[str, Any]) -> str:
     parts += [f"{fate}={report[fate]}" for fate in ("refused", "late", "failed", "lost", "wrong") if report[fate]]
     parts += [f"{name}={waits(group)}" for name, group in (report.get("groups") or {"all": report}).items()]
     parts += [f"ms={1e3 * costs['core_seconds_per_result']:.3g}", f"end={report['elapsed_seconds']:.0f}"]
+    parts.append(describe_roles(costs, results))
     if stored := costs.get("archive_bytes"):
         parts.append(f"bytes={stored / results:.0f}")
     if between := costs.get("bytes_between_regions"):
@@ -42,6 +43,11 @@ def describe(report: dict[str, Any]) -> str:
     if len(report.get("phases", [])) > 1:
         parts += ["\n" + describe_phase(phase) for phase in report["phases"]]
     return " ".join(parts)
+
+
+def describe_roles(costs: dict[str, Any], results: int) -> str:
+    """Returns the core-milliseconds that each role spent on a result."""
+    return " ".join(f"{role['role']}={1e3 * role['core_seconds'] / results:.3g}" for role in costs["roles"])
 
 
 def describe_phase(phase: dict[str, Any]) -> str:
