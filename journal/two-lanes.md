@@ -44,7 +44,7 @@ Steps are of the generator in the farthest region. The machines' clocks differ b
 | The stores' leader; the scheduler | 2 | | **2.9**, with 75 refused; **2.3** | 1.1; 1.2 | 2.2; 2.4 | **In one run of three** |
 | In line alone, at a target of 500 ms: p99 by generator | 0.6 | Can't be asked for | **0.55–0.62** | | 0.70–0.78 | Barely: 0.6 over all, but not from the farthest region |
 
-The row on notes, and what the lanes cost on one machine, have a page of their own. At the full peak a result cost 11.8 core-ms over all roles, against 10.9.
+**Live notes on one machine miss their 10 s**: 12.0 to 15.4 s, against 19.4 to 25.1 for 0.3.0. [That page](lanes-timed.md) also has the two costs that may grow by at most a tenth, which hold. At the full peak a result cost 11.8 core-ms over all roles, against 10.9.
 
 A slow node was stopped and continued every 50 ms or so, for 15 or 20 s. The scheduler got about a ninth of what it had used, and the sealer less. The calls that were in flight at the fault took up to 6.5 s for the stores' leader, and 9.3 s for the scheduler.
 When both of those were killed at the peak, and started 20 s later, the calls around the kill had a p99 of 4.1 s. From 5 s later it was at most 1.0, and nothing was refused.
