@@ -66,7 +66,7 @@ Three runs of `notes` followed, with the pacer's change (1b1ad49d), to read the 
 ### A live batch that yields less: not kept
 
 A batch's tasks yield until it is due within the cluster's target, which is 5 s. So a batch of long notes, which closes at once because its proof takes 5 s, then waits behind older tasks of files.
-We tried subtracting the batch's forecast from its spare time in `Workload.Yields`, for live batches with a longer target of their own. The base was 6db27e7d. **This machine's host was busy**, so the runs can't tell the two apart.
+In cc198cc1 we tried subtracting the batch's forecast from its spare time in `Workload.Yields`, for live batches with a longer target of their own. The base was 6db27e7d. **This machine's host was busy**, so the runs can't tell the two apart.
 
 | | Withheld, core-s | Live notes' p99, s | In-line p99, s | Refused | Core-ms a result |
 |---|---|---|---|---|---|

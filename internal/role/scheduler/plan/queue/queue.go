@@ -95,8 +95,6 @@ type Group struct {
 	Oldest, Due time.Time
 	Class       service.Class
 	Tier        Tier
-	// Asked is the wait that the same request came with.
-	Asked time.Duration
 
 	queue   *Queue
 	members []*request
@@ -125,7 +123,7 @@ func (q *Queue) Take(tier, from Tier, n int) *Group {
 
 func (q *Queue) group(first *request, members []*request) *Group {
 	g := &Group{
-		Keys: make([]Key, len(members)), Oldest: first.Accepted, Due: first.Due, Class: first.tier.class(), Asked: first.asked,
+		Keys: make([]Key, len(members)), Oldest: first.Accepted, Due: first.Due, Class: first.tier.class(),
 		queue: q, Tier: first.tier, members: members, needed: len(members),
 	}
 	for i, r := range members {
